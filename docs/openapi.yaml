@@ -252,7 +252,14 @@ paths:
         - {name: match, in: path, required: true, schema: {type: string}, example: m1}
         - {name: interval, in: query, description: Whole seconds. Intervals start at multiples of it in Unix time., schema: {type: string, default: 1s}, example: 1s}
         - {name: player, in: query, schema: {type: string}, example: p9}
-        - {name: by, in: query, description: "Separate rows for each player. Messages without a player come first, and lack the field.", schema: {enum: [player]}, example: player}
+        - name: by
+          in: query
+          description: >-
+            With player, each player has separate rows; messages without a player come first, and lack the field. With tag:NAME, each value of that tag has
+            separate rows, and messages without the tag have none. NAME is lang, model or in the setting series.tags. A tag cannot be combined with player.
+          schema: {type: string, pattern: "^(player|lang|model|tag:[^:]+)$"}
+          example: player
+        - {name: tag, in: query, description: "NAME:VALUE, such as team:home. Only that value's rows.", schema: {type: string}}
         - {name: from_ms, in: query, description: The least start_ms. By default the first row that retention has not cut into., schema: {type: integer, minimum: 0}, example: 0}
         - {name: to_ms, in: query, description: Only rows with a lower start_ms., schema: {type: integer, minimum: 0}}
         - {name: follow, in: query, description: "false ends after the current second. If no second becomes final for 12 s, the response is aborted.", schema: {type: boolean, default: true}, example: false}
@@ -264,9 +271,12 @@ paths:
           description: One final row per line or per event. Empty lines and comments are keep-alives.
           headers:
             Headstart-Missing: {description: "The ranges of received_ms of which requested data is missing, as in 1000-5000;reason=expired, 8000-9000;reason=lost. An event stream repeats each as an event named missing.", schema: {type: string}}
+            Cache-Control: {description: "max-age=60 for JSON Lines with a to_ms before which every row is final, and otherwise no-store.", schema: {type: string}}
+            ETag: {description: Present if the response may be cached., schema: {type: string}}
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/SeriesRow"}}
             text/event-stream: {schema: {type: string}}
+        "304": {description: If-None-Match has the ETag of this range of final rows.}
         "204": {description: "The response is bounded, and Last-Event-ID is the id of its last event, which is named end."}
         "503": {$ref: "#/components/responses/RetryLater"}
         default: {$ref: "#/components/responses/Problem"}
@@ -297,6 +307,27 @@ paths:
                         term: {type: string, description: "A word, a score or an emoji, in lower case."}
                         share: {type: number, description: The fraction of the recent texts that contain it.}
                         baseline_share: {type: number, description: The same fraction before the rise.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/matches/{match}/latest:
+    get:
+      operationId: getLatest
+      summary: Get a match's sums over the last final seconds
+      security: [{series: []}, {consume: []}, {url: []}]
+      parameters:
+        - {name: match, in: path, required: true, schema: {type: string}, example: m1}
+        - {name: window, in: query, description: "Whole seconds, up to 5m.", schema: {type: string, default: 10s}, example: 10s}
+        - {name: If-None-Match, in: header, schema: {type: string}}
+      responses:
+        "200":
+          description: The sums for the match, its players and its tags. A match without messages has count 0.
+          headers:
+            Cache-Control: {description: max-age=1, schema: {type: string}}
+            ETag: {description: Equal on all brokers for the same answer., schema: {type: string}}
+            Headstart-Missing: {description: As for a series., schema: {type: string}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/LatestSums"}}}
+        "304": {description: If-None-Match has the ETag of the current answer.}
+        "503": {$ref: "#/components/responses/RetryLater"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/matches/{match}:
@@ -1135,12 +1166,43 @@ components:
       properties:
         start_ms: {type: integer}
         player: {type: string}
+        tag: {type: string, description: "The value of the tag, in a series by tag. Beyond 64 values in a match, it is (other)."}
         count: {type: integer, description: "The records with a score, except the unreadable ones. It is 0 only with include_unscored."}
         mean_score: {type: number, minimum: -1, maximum: 1, description: Absent only if count is 0.}
         positive_count: {type: integer}
         negative_count: {type: integer}
         error_count: {type: integer, description: "The records with an error, whether or not a correction followed."}
         unreadable_count: {type: integer, description: The records in a language that the scorer cannot read.}
+    LatestSums:
+      type: object
+      description: The counts are those of a SeriesRow.
+      required: [match, start_ms, end_ms, count, positive_count, negative_count, error_count, unreadable_count, players, tags]
+      properties:
+        match: {type: string}
+        start_ms: {type: integer}
+        end_ms: {type: integer, description: The end of the last second that is final on every shard.}
+        count: {type: integer}
+        mean_score: {type: number, minimum: -1, maximum: 1, description: Absent only if count is 0.}
+        positive_count: {type: integer}
+        negative_count: {type: integer}
+        error_count: {type: integer}
+        unreadable_count: {type: integer}
+        players: {type: object, description: By player., additionalProperties: {$ref: "#/components/schemas/LatestPart"}}
+        omits_players: {type: boolean, description: "Present if players has only the busiest 1,000."}
+        tags:
+          type: object
+          description: By the name of a tag, and then by its value.
+          additionalProperties: {type: object, additionalProperties: {$ref: "#/components/schemas/LatestPart"}}
+    LatestPart:
+      type: object
+      required: [count, positive_count, negative_count, error_count, unreadable_count]
+      properties:
+        count: {type: integer}
+        mean_score: {type: number, minimum: -1, maximum: 1, description: Absent only if count is 0.}
+        positive_count: {type: integer}
+        negative_count: {type: integer}
+        error_count: {type: integer}
+        unreadable_count: {type: integer}
     MatchList:
       type: object
       required: [matches]

@@ -3,6 +3,7 @@ package dev.headstart.client;
 import dev.headstart.core.Json;
 import dev.headstart.core.control.RisingTerm;
 import dev.headstart.core.control.TopicList;
+import dev.headstart.core.message.LatestSums;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -199,6 +200,17 @@ public final class HeadstartClient implements AutoCloseable {
     return Json.decode(
             getJson("/v1/matches/" + Request.encodeComponent(match) + "/topics"), TopicList.class)
         .topics();
+  }
+
+  /** Returns a match's sums over the last final seconds, of which {@code window} has up to 300. */
+  public LatestSums fetchLatest(String match, Duration window) throws IOException {
+    String target =
+        "/v1/matches/"
+            + Request.encodeComponent(match)
+            + "/latest?window="
+            + window.toMillis()
+            + "ms";
+    return Json.decode(getJson(target), LatestSums.class);
   }
 
   /** Returns the offset that each shard's next scored message will have. */

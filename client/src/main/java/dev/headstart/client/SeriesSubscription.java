@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param toMs every row starts before it
  * @param follow false to end after the current second, once that is scored
  * @param includeUnscored whether an interval with only errors or unreadable texts has a row
+ * @param tag a name in {@code series.tags}, "lang" or "model", whose values then have their own
+ *     rows
+ * @param tagValue the only value of {@code tag} to read; null for all
  */
 public record SeriesSubscription(
     String match,
@@ -22,7 +25,9 @@ public record SeriesSubscription(
     long fromMs,
     long toMs,
     boolean follow,
-    boolean includeUnscored) {
+    boolean includeUnscored,
+    @Nullable String tag,
+    @Nullable String tagValue) {
   /** Creates a subscription to the rows that have a mean. */
   public SeriesSubscription(
       String match,
@@ -32,7 +37,17 @@ public record SeriesSubscription(
       long fromMs,
       long toMs,
       boolean follow) {
-    this(match, interval, player, byPlayer, fromMs, toMs, follow, /* includeUnscored= */ false);
+    this(
+        match,
+        interval,
+        player,
+        byPlayer,
+        fromMs,
+        toMs,
+        follow,
+        /* includeUnscored= */ false,
+        null,
+        null);
   }
 
   /** Follows the match's rows of one second, from the earliest. */
@@ -43,32 +58,53 @@ public record SeriesSubscription(
 
   public SeriesSubscription withInterval(Duration newInterval) {
     return new SeriesSubscription(
-        match, newInterval, player, byPlayer, fromMs, toMs, follow, includeUnscored);
+        match, newInterval, player, byPlayer, fromMs, toMs, follow, includeUnscored, tag, tagValue);
   }
 
   public SeriesSubscription withPlayer(@Nullable String newPlayer) {
     return new SeriesSubscription(
-        match, interval, newPlayer, byPlayer, fromMs, toMs, follow, includeUnscored);
+        match, interval, newPlayer, byPlayer, fromMs, toMs, follow, includeUnscored, tag, tagValue);
   }
 
   public SeriesSubscription withByPlayer(boolean newByPlayer) {
     return new SeriesSubscription(
-        match, interval, player, newByPlayer, fromMs, toMs, follow, includeUnscored);
+        match, interval, player, newByPlayer, fromMs, toMs, follow, includeUnscored, tag, tagValue);
+  }
+
+  /** Gives each value of {@code newTag} its own rows. */
+  public SeriesSubscription withByTag(String newTag) {
+    return new SeriesSubscription(
+        match, interval, player, byPlayer, fromMs, toMs, follow, includeUnscored, newTag, null);
+  }
+
+  /** Reads only the messages in which {@code newTag} has {@code value}. */
+  public SeriesSubscription withTag(String newTag, String value) {
+    return new SeriesSubscription(
+        match, interval, player, byPlayer, fromMs, toMs, follow, includeUnscored, newTag, value);
   }
 
   public SeriesSubscription withRange(long newFromMs, long newToMs) {
     return new SeriesSubscription(
-        match, interval, player, byPlayer, newFromMs, newToMs, follow, includeUnscored);
+        match,
+        interval,
+        player,
+        byPlayer,
+        newFromMs,
+        newToMs,
+        follow,
+        includeUnscored,
+        tag,
+        tagValue);
   }
 
   public SeriesSubscription withFollow(boolean newFollow) {
     return new SeriesSubscription(
-        match, interval, player, byPlayer, fromMs, toMs, newFollow, includeUnscored);
+        match, interval, player, byPlayer, fromMs, toMs, newFollow, includeUnscored, tag, tagValue);
   }
 
   public SeriesSubscription withIncludeUnscored(boolean newIncludeUnscored) {
     return new SeriesSubscription(
-        match, interval, player, byPlayer, fromMs, toMs, follow, newIncludeUnscored);
+        match, interval, player, byPlayer, fromMs, toMs, follow, newIncludeUnscored, tag, tagValue);
   }
 
   String formatTarget(long startMs) {
@@ -84,7 +120,17 @@ public record SeriesSubscription(
         + follow
         + (player == null ? "" : "&player=" + Request.encodeComponent(player))
         + (byPlayer ? "&by=player" : "")
+        + formatTag()
         + (includeUnscored ? "&include_unscored=true" : "")
         + (follow && toMs == Long.MAX_VALUE ? "" : "&end_marker=true");
+  }
+
+  private String formatTag() {
+    if (tag == null) {
+      return "";
+    }
+    return tagValue == null
+        ? "&by=tag:" + Request.encodeComponent(tag)
+        : "&tag=" + Request.encodeComponent(tag + ":" + tagValue);
   }
 }

@@ -41,6 +41,10 @@ public final class ApiResponse {
     return new ApiResponse(status, Map.of(CONTENT_TYPE, contentType), body, null);
   }
 
+  static ApiResponse ofNotModified() {
+    return new ApiResponse(304, Map.of(), new byte[0], null);
+  }
+
   /** Returns 200 with {@code value} as snake_case JSON. */
   public static ApiResponse ofJson(Object value) {
     return ofJson(200, value);

@@ -181,7 +181,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
             ? CorsConfigBuilder.forAnyOrigin()
             : CorsConfigBuilder.forOrigins(origins.toArray(String[]::new)))
         .allowedRequestMethods(HttpMethod.GET)
-        .allowedRequestHeaders("Authorization", "Last-Event-ID")
+        .allowedRequestHeaders("Authorization", "Last-Event-ID", "If-None-Match")
         .exposeHeaders(
             "Headstart-Offsets",
             "Headstart-End-Offsets",
@@ -189,6 +189,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
             "Headstart-Missing",
             "Headstart-Filtered",
             "Headstart-Timeline",
+            "ETag",
             "Retry-After")
         .maxAge(Duration.ofMinutes(10).toSeconds())
         .build();

@@ -90,7 +90,10 @@ final class ResponseWriter {
       HttpResponse message =
           new DefaultFullHttpResponse(
               HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(response.getBody()));
-      HttpUtil.setContentLength(message, response.getBody().length);
+      // The length of a 304 would be that of the body that it stands for.
+      if (!status.equals(HttpResponseStatus.NOT_MODIFIED)) {
+        HttpUtil.setContentLength(message, response.getBody().length);
+      }
       writeLastMessage(addHeaders(message, response));
     } else if (!channel.isActive()) {
       stream.onClose();

@@ -1,6 +1,7 @@
 package dev.headstart.broker.series;
 
 import dev.headstart.broker.shard.SeriesPage;
+import dev.headstart.broker.shard.SeriesQuery;
 import dev.headstart.broker.shard.SeriesTotals;
 import dev.headstart.core.message.SeriesRow;
 import java.util.ArrayList;
@@ -14,20 +15,24 @@ import org.jspecify.annotations.Nullable;
 final class IntervalAggregator {
   private final long intervalSeconds;
   private final boolean byPlayer;
+  private final boolean byTag;
   private final boolean includesUnscored;
-  private final Map<@Nullable String, SeriesTotals> totalsByPlayer =
+  private final Map<@Nullable String, SeriesTotals> totalsByName =
       new TreeMap<>(Comparator.nullsFirst(Comparator.<String>naturalOrder()));
   private long startSecond;
   private long nextSecond;
   private long heldBytes;
 
-  /** {@code fromSecond} must be a multiple of {@code intervalSeconds}. */
-  IntervalAggregator(
-      long fromSecond, long intervalSeconds, boolean byPlayer, boolean includesUnscored) {
+  /** Whether a shard did not count the tag in a part of the open interval. */
+  private boolean isIncomplete;
+
+  /** The query must start at a multiple of {@code intervalSeconds}. */
+  IntervalAggregator(SeriesQuery query, long intervalSeconds, boolean includesUnscored) {
     this.includesUnscored = includesUnscored;
     this.intervalSeconds = intervalSeconds;
-    this.byPlayer = byPlayer;
-    nextSecond = fromSecond;
+    byPlayer = query.byPlayer();
+    byTag = query.tag() != null;
+    nextSecond = query.fromSecond();
   }
 
   /** Returns the first multiple of {@code interval} that is not below {@code value}. */
@@ -45,11 +50,11 @@ final class IntervalAggregator {
     return heldBytes;
   }
 
-  /** Returns the rows that {@code page} completes, in order of start and player. */
+  /** Returns the rows that {@code page} completes, in order of start and name. */
   List<SeriesRow> addPage(SeriesPage page) {
     if (page.earliestSecond() > nextSecond) {
       // An interval of which retention has removed a part would have wrong totals.
-      totalsByPlayer.clear();
+      totalsByName.clear();
       heldBytes = 0;
       nextSecond = roundUp(page.earliestSecond(), intervalSeconds);
     }
@@ -57,8 +62,9 @@ final class IntervalAggregator {
     for (SeriesPage.Row row : page.rows()) {
       if (row.second() >= nextSecond) {
         advanceTo(row.second(), rows);
-        totalsByPlayer
-            .computeIfAbsent(byPlayer ? row.player() : null, this::createTotals)
+        isIncomplete |= byTag && row.isUncounted();
+        totalsByName
+            .computeIfAbsent(byPlayer || byTag ? row.name() : null, this::createTotals)
             .addTotals(row.totals());
       }
     }
@@ -67,29 +73,31 @@ final class IntervalAggregator {
     return rows;
   }
 
-  private SeriesTotals createTotals(@Nullable String player) {
-    heldBytes += SeriesBudget.estimateRowBytes(player);
+  private SeriesTotals createTotals(@Nullable String name) {
+    heldBytes += SeriesBudget.estimateRowBytes(name);
     return new SeriesTotals();
   }
 
   private void advanceTo(long second, List<SeriesRow> rows) {
     if (second >= startSecond + intervalSeconds) {
-      if (!includesUnscored) {
-        totalsByPlayer.values().removeIf(totals -> totals.getCount() == 0);
-      }
-      totalsByPlayer.forEach(
-          (player, totals) ->
+      totalsByName
+          .values()
+          .removeIf(totals -> isIncomplete || (!includesUnscored && totals.getCount() == 0));
+      isIncomplete = false;
+      totalsByName.forEach(
+          (name, totals) ->
               rows.add(
                   new SeriesRow(
                       startSecond * 1000,
-                      player,
+                      byTag ? null : name,
+                      byTag ? name : null,
                       totals.getCount(),
                       totals.getMeanScore(),
                       totals.getPositiveCount(),
                       totals.getNegativeCount(),
                       totals.getErrorCount(),
                       totals.getUnreadableCount())));
-      totalsByPlayer.clear();
+      totalsByName.clear();
       heldBytes = 0;
       startSecond = second - second % intervalSeconds;
     }

@@ -70,8 +70,8 @@ final class SeriesBudget {
     budget = new InFlightBudget(limitBytes);
   }
 
-  static long estimateRowBytes(@Nullable String player) {
-    return ROW_OVERHEAD_BYTES + (player == null ? 0 : 2L * player.length());
+  static long estimateRowBytes(@Nullable String name) {
+    return ROW_OVERHEAD_BYTES + (name == null ? 0 : 2L * name.length());
   }
 
   /** Throws 503 if a stream of all players of the same match and interval was just aborted. */

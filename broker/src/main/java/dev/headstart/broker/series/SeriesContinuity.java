@@ -1,8 +1,10 @@
 package dev.headstart.broker.series;
 
+import dev.headstart.broker.http.CacheHeaders;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesService;
 import dev.headstart.broker.shard.ShardService;
+import dev.headstart.core.Json;
 import dev.headstart.core.record.MissingRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +59,18 @@ record SeriesContinuity(
       }
     }
     return new SeriesContinuity(shards, timelineId, earliestSecond, selected);
+  }
+
+  /**
+   * Returns the entity tag of a range of final rows, which only retention and a loss change. It is
+   * weak, because the keep-alives between the rows can differ.
+   */
+  String computeEntityTag(SeriesRequest request) {
+    long firstSecond =
+        Math.min(request.endSecond(), Math.max(request.query().fromSecond(), earliestSecond));
+    return "W/"
+        + CacheHeaders.computeEntityTag(
+            Json.encode(List.of(timelineId.orElse(""), request, firstSecond, missingRanges)));
   }
 
   /** Returns whether {@code page}, read from {@code fromSecond}, lacks only the named ranges. */

@@ -22,10 +22,7 @@ final class SeriesEncoder {
     this.request = request;
     aggregator =
         new IntervalAggregator(
-            request.query().fromSecond(),
-            request.intervalSeconds(),
-            request.query().byPlayer(),
-            request.includesUnscored());
+            request.query(), request.intervalSeconds(), request.includesUnscored());
   }
 
   long getNextSecond() {

@@ -159,7 +159,7 @@ final class SeriesStream implements BodyStream {
       throw new ShardUnavailableException("second " + encoder.getNextSecond() + " is not scored");
     }
     long pageBytes =
-        page.rows().stream().mapToLong(row -> SeriesBudget.estimateRowBytes(row.player())).sum();
+        page.rows().stream().mapToLong(row -> SeriesBudget.estimateRowBytes(row.name())).sum();
     if (!share.tryResize(encoder.getHeldBytes() + pageBytes)) {
       throw ApiException.ofUnavailable("the series reach limits.max_in_flight_size");
     }

@@ -137,7 +137,7 @@ public final class Broker implements AutoCloseable {
     IngressRoutes.registerRoutes(router, config, shards, control.getIngressGate(), meters);
     OutputRoutes.registerRoutes(router, config.limits(), shards, meters)
         .addCorrectionsRoute(router, shards.getCorrections());
-    MatchRoutes.registerRoutes(router, config.limits(), shards, shards.getSeries(), meters);
+    MatchRoutes.registerRoutes(router, config, shards, shards.getSeries(), meters);
     ClusterRoutes.registerRoutes(router, replication.getAdmin(), config.security().isEnabled());
     new UpgradeRoutes(rpc, replication, control::listAgentReports).registerRoutes(router);
     TimelineRoute.registerRoute(router, () -> replication.getView().findTopology());

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The key of each message of a chunk, stored beside the compressed messages so that a replica
@@ -19,7 +20,8 @@ import java.util.Optional;
  *
  * <p>The encoding is a format byte, the distinct matches, the distinct players, a match index and a
  * player index for each distinct key, and a key index for each message. Indexes are {@link
- * PackedInts}. If the names are long, everything after the format byte is compressed.
+ * PackedInts}. The {@link ChunkLabels} follow. If the names are long, everything after the format
+ * byte is compressed.
  */
 public final class ChunkKeys {
   /** Releases before 0.5 wrote a list of up to 256 keys, whose length starts with a 0 byte. */
@@ -40,7 +42,13 @@ public final class ChunkKeys {
 
   private final int[] keyIndexes;
 
-  private ChunkKeys(byte[] keyBytes, int[] keyStarts, int[] keyIndexes) {
+  /**
+   * The encoded {@link ChunkLabels}. Null unless these keys were decoded from a format with them.
+   */
+  private final byte @Nullable [] labels;
+
+  private ChunkKeys(byte[] keyBytes, int[] keyStarts, int[] keyIndexes, byte @Nullable [] labels) {
+    this.labels = labels;
     this.keyBytes = keyBytes;
     this.keyStarts = keyStarts;
     this.keyIndexes = keyIndexes;
@@ -93,7 +101,10 @@ public final class ChunkKeys {
       players.copyName(playerIndexes[key], keyBytes, playerStart);
     }
     return new ChunkKeys(
-        keyBytes, keyStarts, PackedInts.readValues(reader, messageCount, keyCount));
+        keyBytes,
+        keyStarts,
+        PackedInts.readValues(reader, messageCount, keyCount),
+        reader.readRange(reader.getRemainingBytes()));
   }
 
   private static ChunkKeys readList(BinaryReader reader, int messageCount) {
@@ -109,7 +120,13 @@ public final class ChunkKeys {
     for (int index = 0; index < storedIndexes.length; index++) {
       keyIndexes[index] = Byte.toUnsignedInt(storedIndexes[index]);
     }
-    return new ChunkKeys(keyBytes.toByteArray(), keyStarts, keyIndexes);
+    return new ChunkKeys(keyBytes.toByteArray(), keyStarts, keyIndexes, /* labels= */ null);
+  }
+
+  /** Returns the labels that were stored with these keys. Releases before 0.5 stored none. */
+  public Optional<ChunkLabels> findLabels() {
+    return Optional.ofNullable(labels)
+        .map(encoded -> ChunkLabels.readFrom(new BinaryReader(encoded), keyIndexes.length));
   }
 
   /** Returns the number of distinct keys. */
@@ -188,6 +205,7 @@ public final class ChunkKeys {
     private final ByteStringTable keys = new ByteStringTable();
     private final ByteStringTable matches = new ByteStringTable();
     private final ByteStringTable players = new ByteStringTable();
+    private final ChunkLabels.Builder labels = new ChunkLabels.Builder();
     private int[] keyIndexes = new int[64];
     private int messageCount;
 
@@ -196,6 +214,7 @@ public final class ChunkKeys {
       if (messageCount == keyIndexes.length) {
         keyIndexes = Arrays.copyOf(keyIndexes, 4 * messageCount);
       }
+      labels.addMessage(block, cursor, messageCount);
       keyIndexes[messageCount++] = keys.addString(block, cursor.getKeyStart(), cursor.getKeyEnd());
     }
 
@@ -208,6 +227,7 @@ public final class ChunkKeys {
       keys.clear();
       matches.clear();
       players.clear();
+      labels.reset();
       messageCount = 0;
     }
 
@@ -219,7 +239,8 @@ public final class ChunkKeys {
       return new ChunkKeys(
           Arrays.copyOf(keys.getBytes(), keys.getLengthBytes()),
           keyStarts,
-          Arrays.copyOf(keyIndexes, messageCount));
+          Arrays.copyOf(keyIndexes, messageCount),
+          /* labels= */ null);
     }
 
     public byte[] encode() {
@@ -232,7 +253,7 @@ public final class ChunkKeys {
         matchIndexes[key] = matches.addString(bytes, keys.getStart(key), playerStart);
         playerIndexes[key] = players.addString(bytes, playerStart, keys.getEnd(key));
       }
-      int nameBytes = matches.getLengthBytes() + players.getLengthBytes();
+      int nameBytes = matches.getLengthBytes() + players.getLengthBytes() + labels.getLabelBytes();
       BinaryWriter writer = new BinaryWriter(32 + nameBytes + 3 * keyCount + 2 * messageCount);
       writer.writeByte(PLAIN_FORMAT);
       Names.writeNames(matches, writer);
@@ -241,6 +262,7 @@ public final class ChunkKeys {
       PackedInts.writeValues(matchIndexes, keyCount, matches.getSize(), writer);
       PackedInts.writeValues(playerIndexes, keyCount, players.getSize(), writer);
       PackedInts.writeValues(keyIndexes, messageCount, keyCount, writer);
+      labels.writeTo(writer, messageCount);
       byte[] plain = writer.toByteArray();
       return nameBytes < MIN_COMPRESSED_NAME_BYTES ? plain : compressEncoding(plain);
     }

@@ -24,6 +24,12 @@ public interface SeriesService {
    */
   CompletableFuture<SeriesPage> readSeries(SeriesQuery query);
 
+  /** Returns the first values of each of {@code tags}, and the first second that is not final. */
+  CompletableFuture<TagValuePage> readTagValues(List<MatchTag> tags);
+
+  /** Returns the sums of seconds that are final. */
+  CompletableFuture<SeriesWindow> readWindow(WindowQuery query);
+
   /** Returns what retention and losses have removed from the shards that {@code query} reads. */
   CompletableFuture<List<MissingRange>> findMissingRanges(SeriesQuery query);
 

@@ -102,6 +102,19 @@ public final class SeriesTotals {
     scoreSum += other.scoreSum;
   }
 
+  /** Removes {@code part}, which these totals must include. */
+  public void subtractTotals(SeriesTotals part) {
+    errorCount -= part.errorCount;
+    unreadableCount -= part.unreadableCount;
+    count -= part.count;
+    positiveCount -= part.positiveCount;
+    negativeCount -= part.negativeCount;
+    scoreSum =
+        count == 0
+            ? 0
+            : Math.max((double) -count, Math.min((double) count, scoreSum - part.scoreSum));
+  }
+
   public long getCount() {
     return count;
   }

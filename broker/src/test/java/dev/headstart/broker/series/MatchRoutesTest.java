@@ -11,12 +11,17 @@ import dev.headstart.broker.http.RawConnection;
 import dev.headstart.broker.http.TestServer;
 import dev.headstart.broker.output.OutputRoutes;
 import dev.headstart.broker.shard.MatchNames;
+import dev.headstart.broker.shard.MatchTag;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
 import dev.headstart.broker.shard.SeriesService;
 import dev.headstart.broker.shard.SeriesTotals;
+import dev.headstart.broker.shard.SeriesWindow;
 import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.broker.shard.TagValuePage;
+import dev.headstart.broker.shard.TagValues;
+import dev.headstart.broker.shard.WindowQuery;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.message.SeriesRow;
@@ -24,9 +29,11 @@ import dev.headstart.core.record.MissingRange;
 import dev.headstart.core.record.ScoreCodes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -54,6 +61,9 @@ class MatchRoutesTest {
     volatile long earliestSecond;
     volatile List<MissingRange> lostRanges = List.of();
     volatile Runnable readListener = () -> {};
+    volatile long openSecond = 129;
+    volatile long uncountedSecond;
+    final AtomicInteger windowReadCount = new AtomicInteger();
     volatile boolean fails;
     volatile boolean isTimeConfirmed = true;
     volatile List<String> players = List.of("b", "a");
@@ -84,6 +94,9 @@ class MatchRoutesTest {
       long next = Math.max(first, Math.min(130, first + 7));
       List<SeriesPage.Row> rows = new ArrayList<>();
       for (long second = first; second < next; second++) {
+        if (second == uncountedSecond) {
+          rows.add(SeriesPage.Row.ofUncounted(second));
+        }
         for (String player : players) {
           float score =
               player.equals("unreadable") ? ScoreCodes.UNREADABLE : player.equals("a") ? 0.5f : -1;
@@ -98,6 +111,37 @@ class MatchRoutesTest {
           : query.fromSecond() > 130
               ? new CompletableFuture<>()
               : completedFuture(new SeriesPage(earliestSecond, next, rows));
+    }
+
+    @Override
+    public CompletableFuture<TagValuePage> readTagValues(List<MatchTag> tags) {
+      return completedFuture(
+          new TagValuePage(
+              openSecond,
+              tags.stream()
+                  .map(
+                      tag ->
+                          tag.tag().equals("former")
+                              ? TagValues.NONE.withValue(1, 100)
+                              : TagValues.NONE)
+                  .toList()));
+    }
+
+    @Override
+    public CompletableFuture<SeriesWindow> readWindow(WindowQuery query) {
+      windowReadCount.incrementAndGet();
+      SeriesTotals totals = SeriesTotals.fromCounts(new int[] {0, 2, 0, 0, 0}, 0, 1);
+      SeriesTotals unreadable = SeriesTotals.fromCounts(new int[] {0, 0, 0, 0, 3}, 0, 0);
+      return fails
+          ? failedFuture(new ShardUnavailableException("no leader"))
+          : completedFuture(
+              new SeriesWindow(
+                  totals,
+                  Map.of("a", totals),
+                  false,
+                  Map.of(
+                      "lang", new SeriesWindow.TagSums(TagValues.NONE, Map.of("ja", unreadable))),
+                  null));
     }
 
     @Override
@@ -117,8 +161,7 @@ class MatchRoutesTest {
   }
 
   MatchRoutesTest() {
-    MatchRoutes.registerRoutes(
-        server.router, FOUR_CONNECTIONS.limits(), shards, series, server.meters);
+    MatchRoutes.registerRoutes(server.router, FOUR_CONNECTIONS, shards, series, server.meters);
   }
 
   @AfterEach
@@ -138,8 +181,7 @@ class MatchRoutesTest {
   @Test
   void keepsConnectionsForProducersWhileRefusedFollowersRetry() throws Exception {
     try (TestServer small = new TestServer(FOUR_CONNECTIONS)) {
-      MatchRoutes.registerRoutes(
-          small.router, FOUR_CONNECTIONS.limits(), shards, series, small.meters);
+      MatchRoutes.registerRoutes(small.router, FOUR_CONNECTIONS, shards, series, small.meters);
       String target = "/v1/matches/m1/series?from_ms=900000";
       List<InputStream> streams = new ArrayList<>();
       for (int index = 0; index < 3; index++) {
@@ -165,7 +207,7 @@ class MatchRoutesTest {
     HeadstartConfig config = HeadstartConfig.DEFAULTS.with("limits.max_connections", "8");
     List<RawConnection> connections = new ArrayList<>();
     try (TestServer small = new TestServer(config)) {
-      MatchRoutes.registerRoutes(small.router, config.limits(), shards, series, small.meters);
+      MatchRoutes.registerRoutes(small.router, config, shards, series, small.meters);
       OutputRoutes.registerRoutes(small.router, config.limits(), shards, small.meters);
       List<String> statusLines = new ArrayList<>();
       for (int index = 0; index < 8; index++) {
@@ -212,7 +254,7 @@ class MatchRoutesTest {
     setLongPlayers(10_000);
     series.earliestSecond = 129;
     try (TestServer small = new TestServer(config)) {
-      MatchRoutes.registerRoutes(small.router, config.limits(), shards, series, small.meters);
+      MatchRoutes.registerRoutes(small.router, config, shards, series, small.meters);
 
       assertThatThrownBy(() -> small.sendGet(SERIES + "&by=player"))
           .isInstanceOf(IOException.class);
@@ -231,7 +273,7 @@ class MatchRoutesTest {
     setLongPlayers(10_000);
     series.earliestSecond = 128;
     try (TestServer small = new TestServer(config)) {
-      MatchRoutes.registerRoutes(small.router, config.limits(), shards, series, small.meters);
+      MatchRoutes.registerRoutes(small.router, config, shards, series, small.meters);
       assertThatThrownBy(() -> small.sendGet(SERIES + "&by=player&interval=2s"))
           .isInstanceOf(IOException.class);
 
@@ -385,6 +427,112 @@ class MatchRoutesTest {
   }
 
   @Test
+  void omitsAnIntervalInWhichAShardDidNotCountTheTag() throws Exception {
+    series.uncountedSecond = 113;
+
+    assertThat(readLines(SERIES + "&interval=10s&by=tag:former&include_unscored=true"))
+        .map(line -> Json.decode(line.getBytes(UTF_8), SeriesRow.class))
+        .map(row -> row.startMs() + " " + row.player() + " " + row.tag() + " " + row.count())
+        .containsExactly(
+            "100000 null a 10", "100000 null b 10", "120000 null a 10", "120000 null b 10");
+  }
+
+  @Test
+  void computesTheLatestSumsOnceForEachFinalSecond() throws Exception {
+    String target = "/v1/matches/m1/latest?window=20s";
+    series.fails = true;
+    assertThat(server.sendGet(target).headers().firstValue("Cache-Control")).hasValue("no-store");
+    series.fails = false;
+    series.windowReadCount.set(0);
+
+    HttpResponse<String> first = server.sendGet(target);
+    String entityTag = first.headers().firstValue("ETag").orElseThrow();
+    HttpResponse<String> repeated =
+        server.sendGet(target, "If-None-Match", "\"x\", W/" + entityTag);
+
+    String sums =
+        "'count':2,'mean_score':0.5,'positive_count':2,'negative_count':0,'error_count':0,'unreadable_count':0";
+    assertThat(first.body().replace('"', '\''))
+        .isEqualTo(
+            "{'match':'m1','start_ms':109000,'end_ms':129000,"
+                + sums
+                + ",'players':{'a':{"
+                + sums
+                + "}},'tags':{'lang':{'ja':{'count':0,'positive_count':0,'negative_count':0,'error_count':0,'unreadable_count':3}}}}\n");
+    assertThat(repeated.statusCode()).isEqualTo(304);
+    for (HttpResponse<String> response : List.of(first, repeated)) {
+      assertThat(response.headers().allValues("Cache-Control")).containsExactly("max-age=1");
+      assertThat(response.headers().allValues("ETag")).containsExactly(entityTag);
+    }
+    assertThat(series.windowReadCount).hasValue(1);
+
+    series.openSecond = 130;
+    series.earliestSecond = 115;
+    HttpResponse<String> next = server.sendGet(target, "If-None-Match", entityTag);
+    assertThat(next.body()).contains("\"end_ms\":130000");
+    assertThat(next.headers().firstValue("Headstart-Missing")).hasValue("0-115000;reason=expired");
+  }
+
+  @Test
+  void variesByTokenAlsoForABrowser() throws Exception {
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS.with("security.allowed_origins", "[\"https://tv.example\"]");
+    try (TestServer browserServer = new TestServer(config)) {
+      MatchRoutes.registerRoutes(
+          browserServer.router, config, shards, series, browserServer.meters);
+      for (String target : List.of("/v1/matches/m1/latest", SERIES + "&to_ms=110000")) {
+        HttpResponse<String> response =
+            browserServer.sendGet(target, "Origin", "https://tv.example");
+
+        assertThat(response.headers().firstValue("Access-Control-Allow-Origin")).isPresent();
+        // nginx before 1.23 reads only the last of several Vary headers.
+        assertThat(response.headers().allValues("Vary"))
+            .singleElement()
+            .asString()
+            .contains("Authorization", "Origin");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "to_ms=120000, application/x-ndjson, max-age=60",
+    "to_ms=120000&follow=false&by=tag:lang, */*, max-age=60",
+    "to_ms=120001, */*, no-store",
+    "to_ms=115000&interval=7s, */*, max-age=60",
+    "to_ms=119001&interval=7s, */*, no-store",
+    "follow=false&interval=60s, */*, no-store",
+    "follow=false&interval=60s&to_ms=900000, */*, no-store",
+    "to_ms=120000, text/event-stream, no-store"
+  })
+  void letsCachesStoreOnlyFixedRangesOfFinalRows(String query, String accepted, String expected)
+      throws Exception {
+    series.openSecond = 120;
+
+    HttpHeaders headers =
+        server.sendGet("/v1/matches/m1/series?" + query, "Accept", accepted).headers();
+
+    assertThat(headers.allValues("Cache-Control")).containsExactly(expected);
+    assertThat(headers.firstValue("X-Accel-Buffering").isPresent())
+        .isEqualTo(expected.equals("no-store"));
+  }
+
+  @Test
+  void changesTheEntityTagOfARangeOnlyWithItsRows() throws Exception {
+    String target = SERIES + "&from_ms=105000&to_ms=110000";
+    String entityTag = server.sendGet(target).headers().firstValue("ETag").orElseThrow();
+
+    series.earliestSecond = 105;
+    assertThat(server.sendGet(target, "If-None-Match", entityTag).statusCode()).isEqualTo(304);
+    server.waitForGauge("headstart.output.series.streams", 0);
+    series.earliestSecond = 106;
+    assertThat(server.sendGet(target, "If-None-Match", entityTag).statusCode()).isEqualTo(200);
+    series.earliestSecond = 0;
+    shards.timelineId = "second";
+    assertThat(server.sendGet(target, "If-None-Match", entityTag).statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void summarizesAMatch() throws Exception {
     assertThat(server.sendGet("/v1/matches/m1").body())
         .isEqualTo(
@@ -406,6 +554,15 @@ class MatchRoutesTest {
     "/v1/matches/m1/series?interval=0s, interval must be",
     "/v1/matches/m1/series?interval=5, interval must be",
     "/v1/matches/m1/series?by=team, by must be",
+    "/v1/matches/m1/series?by=tag:, by must be",
+    "/v1/matches/m1/series?by=tag:team, setting series.tags",
+    "/v1/matches/m1/series?tag=team:home, setting series.tags",
+    "/v1/matches/m1/series?tag=team, tag must be NAME:VALUE",
+    "/v1/matches/m1/series?by=tag:lang&tag=model:a, must name the same tag",
+    "/v1/matches/m1/series?by=tag:lang&player=a, of players or of a tag",
+    "/v1/matches/m1/series?by=player&tag=lang:en, of players or of a tag",
+    "/v1/matches/m1/latest?window=301s, window must be a multiple of 1s up to 5m",
+    "/v1/matches/m1/latest?window=0s, window must be",
     "/v1/matches/m1/series?from_ms=-1, from_ms must be",
     "/v1/matches/m1/series?from_ms=2&to_ms=1, from_ms must not",
     "/v1/matches/m1/series?from=0, unknown query parameter",

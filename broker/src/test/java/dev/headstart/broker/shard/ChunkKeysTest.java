@@ -3,12 +3,16 @@ package dev.headstart.broker.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.message.Tags;
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.message.ZstdBlocks;
 import dev.headstart.core.record.SegmentRecord;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +41,44 @@ class ChunkKeysTest {
       assertThat(keys.getKey(index)).isEqualTo(new MessageKey().pointAt(messages, cursor));
     }
     assertThat(index).isEqualTo(record.getEndOffset());
+  }
+
+  @Test
+  void storesTheLabelsOfEachMessageAndNothingWithoutAny() {
+    MessageBlockWriter messages = new MessageBlockWriter();
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < 3000; index++) {
+      // The first and the last chunks have no labels.
+      boolean hasLabels = index > 1300 && index < 1900 && index % 5 > 0;
+      messages.writeTags(Tags.encodeMap(hasLabels ? Map.of("fan", "f" + index % 400) : Map.of()));
+      messages.writeLanguage(Utf8Slice.of(hasLabels && index % 2 == 0 ? "pt" : null));
+      messages.append("m", null, null, createText(), 0);
+      expected.add(hasLabels ? "fan=f" + index % 400 + (index % 2 == 0 ? "=pt" : "") : "");
+    }
+
+    List<String> actual = new ArrayList<>();
+    List<Integer> labelCounts = new ArrayList<>();
+    Utf8Slice name = new Utf8Slice();
+    Utf8Slice value = new Utf8Slice();
+    for (ShardBlock.Chunk chunk : ShardBlock.encode(0, messages).chunks()) {
+      ChunkLabels labels =
+          ChunkKeys.findKeys(createRecord(chunk)).orElseThrow().findLabels().orElseThrow();
+      labelCounts.add(labels.getLabelCount());
+      for (int index = 0; index < chunk.messageCount(); index++) {
+        StringBuilder text = new StringBuilder();
+        int end = labels.getLabelCount() == 0 ? 0 : labels.getEndPosition(index);
+        for (int position = end == 0 ? 0 : labels.getFirstPosition(index);
+            position < end;
+            position++) {
+          labels.readLabel(labels.getLabelIndex(position), name, value);
+          text.append(name).append('=').append(value);
+        }
+        actual.add(text.toString());
+      }
+    }
+
+    assertThat(actual).isEqualTo(expected);
+    assertThat(labelCounts).containsExactly(0, 321, 0);
   }
 
   @Test

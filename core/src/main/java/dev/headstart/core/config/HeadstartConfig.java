@@ -22,6 +22,7 @@ public record HeadstartConfig(
     WorkerConfig worker,
     ProvisionerConfig provisioner,
     StorageConfig storage,
+    SeriesConfig series,
     SecurityConfig security) {
   public static final HeadstartConfig DEFAULTS = SectionDefaults.collect(HeadstartConfig.class);
 
@@ -73,6 +74,7 @@ public record HeadstartConfig(
         worker,
         provisioner,
         storage,
+        series,
         security);
   }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The scores of the messages of one match that were received in one interval.
  *
  * @param player set only in a series by player, and null there for the messages without one
+ * @param tag the value of the tag, set only in a series by tag
  * @param count the messages that have a score, except the unreadable ones
  * @param meanScore NaN, and absent from JSON, if {@code count} is 0
  * @param positiveCount the scores above 0.1
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record SeriesRow(
     long startMs,
     @Nullable String player,
+    @Nullable String tag,
     long count,
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = NanFilter.class)
         double meanScore,
@@ -43,6 +45,28 @@ public record SeriesRow(
 
   public SeriesRow {
     meanScore = count == 0 ? Double.NaN : meanScore;
+  }
+
+  /** Creates a row of a series that is not by tag. */
+  public SeriesRow(
+      long startMs,
+      @Nullable String player,
+      long count,
+      double meanScore,
+      long positiveCount,
+      long negativeCount,
+      long errorCount,
+      long unreadableCount) {
+    this(
+        startMs,
+        player,
+        null,
+        count,
+        meanScore,
+        positiveCount,
+        negativeCount,
+        errorCount,
+        unreadableCount);
   }
 
   /** Creates a row without errors or unreadable texts. */

@@ -11,6 +11,7 @@ import dev.headstart.broker.shard.StateUsage;
 import dev.headstart.broker.shard.scoring.ShardScorer;
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ProducerTable;
+import dev.headstart.broker.shard.state.SeriesSettings;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.config.StorageConfig;
@@ -54,6 +55,7 @@ public final class ShardLeader implements AutoCloseable {
       ReplicatedGroup group,
       ShardState state,
       StorageConfig config,
+      SeriesSettings series,
       ShardScorer scorer,
       ScoreEntrySizer sizer,
       LatencyTracker latency,
@@ -102,7 +104,7 @@ public final class ShardLeader implements AutoCloseable {
                 oldestCommitAgeMs,
                 state.getTimeMs(),
                 clusterTimeMs,
-                LogEntry.Settings.from(config)),
+                LogEntry.Settings.from(config, series)),
             state::getScoredCount,
             latency.getStages(),
             uncommittedLossIds);

@@ -9,6 +9,7 @@ import dev.headstart.broker.shard.leader.ShardLeader;
 import dev.headstart.broker.shard.scoring.ShardPeers;
 import dev.headstart.broker.shard.segment.SegmentFormat;
 import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.broker.shard.state.SeriesSettings;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.replication.RecordFormat;
@@ -48,6 +49,7 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
     dependencies =
         new ShardReplica.Dependencies(
             config,
+            SeriesSettings.from(context.config()),
             config.cacheSize().bytes() / shardCount,
             dispatcher,
             peers,

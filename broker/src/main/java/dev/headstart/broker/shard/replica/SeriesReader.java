@@ -13,8 +13,10 @@ import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PositionCheck;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
+import dev.headstart.broker.shard.SeriesWindow;
 import dev.headstart.broker.shard.ShardPosition;
 import dev.headstart.broker.shard.TimeLookup;
+import dev.headstart.broker.shard.WindowQuery;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.state.FileRepairer;
@@ -81,6 +83,17 @@ public final class SeriesReader {
   /** Waits until the query's first second is final or the wait ends, then reads. */
   public CompletableFuture<SeriesPage> readPage(SeriesQuery query) {
     return readWhenFinal(query.fromSecond(), () -> state.getSeries().readPage(query));
+  }
+
+  /** Reads a window that ends before the open second. */
+  public CompletableFuture<SeriesWindow> readWindow(WindowQuery query) {
+    return awaitFinalSecond(
+            query.endSecond() - 1, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MS))
+        .thenApplyAsync(
+            unused -> runRead(() -> state.getSeries().readWindow(query)),
+            query.endSecond() - query.fromSecond() <= RECENT_SECONDS
+                ? executors.getSeriesExecutor()
+                : executors.getCatchUpExecutor());
   }
 
   /** Returns the times of the rows that retention has removed, and that a loss may have. */

@@ -22,6 +22,7 @@ import dev.headstart.broker.shard.scoring.ShardScorer;
 import dev.headstart.broker.shard.state.BatchCodec;
 import dev.headstart.broker.shard.state.FileRepairer;
 import dev.headstart.broker.shard.state.LogEntry;
+import dev.headstart.broker.shard.state.SeriesSettings;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.StorageConfig;
@@ -61,6 +62,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
   /** What all replicas of one broker share. {@code cacheBytes} is the share of each. */
   record Dependencies(
       StorageConfig config,
+      SeriesSettings series,
       long cacheBytes,
       Dispatcher dispatcher,
       ShardPeers peers,
@@ -120,6 +122,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
             group,
             state,
             dependencies.config(),
+            dependencies.series(),
             scorer,
             sizer,
             new LatencyTracker(dependencies.latencyMeters(), state::getArrivalTimeMs),

@@ -11,6 +11,7 @@ import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.KeySummary;
 import dev.headstart.broker.shard.LaneBounds;
 import dev.headstart.broker.shard.MatchNames;
+import dev.headstart.broker.shard.MatchTag;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetGap;
@@ -19,9 +20,12 @@ import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
+import dev.headstart.broker.shard.SeriesWindow;
 import dev.headstart.broker.shard.ShardPosition;
 import dev.headstart.broker.shard.StateLimit;
+import dev.headstart.broker.shard.TagValuePage;
 import dev.headstart.broker.shard.TimeLookup;
+import dev.headstart.broker.shard.WindowQuery;
 import dev.headstart.broker.shard.leader.ShardLeader;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.SeriesReader;
@@ -147,6 +151,26 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           createCodec(SeriesPage::writeTo, SeriesPage::readFrom),
           (replica, leader, query) -> replica.getSeriesReader().readPage(query));
 
+  static final LeaderOperation<WindowQuery, SeriesWindow> READ_WINDOW =
+      declareQuery(
+          237,
+          "shard-read-window",
+          WindowQuery.class,
+          createCodec(SeriesWindow::writeTo, SeriesWindow::readFrom),
+          (replica, leader, query) -> replica.getSeriesReader().readWindow(query));
+
+  static final LeaderOperation<List<MatchTag>, TagValuePage> READ_TAG_VALUES =
+      declare(
+          238,
+          "shard-read-tag-values",
+          TrafficClass.QUERY,
+          (tags, writer) -> writer.writeList(tags, MatchTag::writeTo),
+          reader -> reader.readList(MatchTag::readFrom),
+          createCodec(TagValuePage::writeTo, TagValuePage::readFrom),
+          (replica, leader, tags) ->
+              CompletableFuture.completedFuture(
+                  replica.getState().getSeries().readTagValues(tags)));
+
   static final LeaderOperation<Boolean, List<MissingRange>> FIND_MISSING_SERIES =
       declareQuery(
           229,
@@ -228,6 +252,8 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           FIND_MATCH_GAPS,
           SUMMARIZE_MATCH,
           READ_SERIES,
+          READ_WINDOW,
+          READ_TAG_VALUES,
           FIND_MISSING_SERIES,
           READ_LATENCIES,
           READ_NOTES,

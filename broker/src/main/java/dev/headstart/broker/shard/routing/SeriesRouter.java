@@ -3,11 +3,15 @@ package dev.headstart.broker.shard.routing;
 import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.shard.HistoryStore;
 import dev.headstart.broker.shard.MatchNames;
+import dev.headstart.broker.shard.MatchTag;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
 import dev.headstart.broker.shard.SeriesService;
+import dev.headstart.broker.shard.SeriesWindow;
 import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.broker.shard.TagValuePage;
+import dev.headstart.broker.shard.WindowQuery;
 import dev.headstart.broker.shard.replica.SeriesReader;
 import dev.headstart.broker.shard.state.NoteCodec;
 import dev.headstart.broker.shard.state.ShardCommand;
@@ -73,6 +77,7 @@ final class SeriesRouter implements SeriesService, HistoryStore {
             .callShards(
                 LeaderOperation.READ_SERIES, selectShards(query), query, SeriesReader.MAX_WAIT_MS)
             .thenApply(SeriesPage::merge)
+            .thenApply(page -> query.tag() == null ? page : page.foldTagValues(query.tagValue()))
             .whenComplete(
                 (page, failure) -> {
                   pendingReads.remove(query);
@@ -83,6 +88,24 @@ final class SeriesRouter implements SeriesService, HistoryStore {
                   }
                 });
     return result;
+  }
+
+  @Override
+  public CompletableFuture<TagValuePage> readTagValues(List<MatchTag> tags) {
+    return leaders
+        .callShards(LeaderOperation.READ_TAG_VALUES, IntStream.range(0, shardCount), tags, 0)
+        .thenApply(TagValuePage::merge);
+  }
+
+  @Override
+  public CompletableFuture<SeriesWindow> readWindow(WindowQuery query) {
+    return leaders
+        .callShards(
+            LeaderOperation.READ_WINDOW,
+            IntStream.range(0, shardCount),
+            query,
+            SeriesReader.MAX_WAIT_MS)
+        .thenApply(SeriesWindow::merge);
   }
 
   @Override

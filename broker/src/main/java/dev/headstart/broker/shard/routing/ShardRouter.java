@@ -116,6 +116,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     combiners = resources.add(new BlockCombiners(shardCount, this::callAppend));
     resources.add(leaders);
     series = new SeriesRouter(leaders, clock, shardCount);
+    resources.add(TagValueReconciler.start(replicas, series, shardCount));
     this.reports = reports;
     reads = new ReadRouter(replicas, leaders, reports);
   }

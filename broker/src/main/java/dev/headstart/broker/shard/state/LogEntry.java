@@ -48,10 +48,11 @@ public record LogEntry(
       int maxResidentProducers,
       long seriesRetentionMs,
       long idempotencyWindowMs,
-      int maxIdempotencyKeys) {
+      int maxIdempotencyKeys,
+      SeriesSettings series) {
     private static final int MAX_RESIDENT_PRODUCERS = 1 << 15;
 
-    /** Creates settings that allow no idempotency key, as those of releases before 0.5. */
+    /** Creates settings without idempotency keys or tags, as those of releases before 0.5. */
     public Settings(
         long retentionMs,
         long minStateRetentionMs,
@@ -67,10 +68,15 @@ public record LogEntry(
           maxResidentProducers,
           seriesRetentionMs,
           0,
-          0);
+          0,
+          SeriesSettings.DEFAULTS);
     }
 
     public static Settings from(StorageConfig config) {
+      return from(config, SeriesSettings.DEFAULTS);
+    }
+
+    public static Settings from(StorageConfig config, SeriesSettings series) {
       return new Settings(
           config.retention().toMillis(),
           config.minStateRetention().toMillis(),
@@ -79,7 +85,8 @@ public record LogEntry(
           MAX_RESIDENT_PRODUCERS,
           config.seriesRetention().toMillis(),
           config.idempotencyWindow().toMillis(),
-          config.maxIdempotencyKeysPerShard());
+          config.maxIdempotencyKeysPerShard(),
+          series);
     }
   }
 
@@ -147,7 +154,8 @@ public record LogEntry(
             version == 2 ? Integer.MAX_VALUE : reader.readInt(),
             version < 4 ? 0 : reader.readLong(),
             version < 6 ? 0 : reader.readLong(),
-            version < 6 ? 0 : reader.readInt()),
+            version < 6 ? 0 : reader.readInt(),
+            version < 6 ? SeriesSettings.DEFAULTS : SeriesSettings.readFrom(reader)),
         reader.readList(ShardCommand::readFrom));
   }
 
@@ -167,7 +175,9 @@ public record LogEntry(
     }
     BinaryWriter writer =
         new BinaryWriter(
-            HEADER_BYTES + commands.stream().mapToInt(ShardCommand::getEncodedBytes).sum());
+            HEADER_BYTES
+                + settings.series().getEncodedBytes()
+                + commands.stream().mapToInt(ShardCommand::getEncodedBytes).sum());
     writer.writeByte(FORMAT_VERSION);
     writer.writeByte(clusterVersion);
     writer.writeLong(clockMs);
@@ -182,6 +192,7 @@ public record LogEntry(
     writer.writeLong(settings.seriesRetentionMs());
     writer.writeLong(settings.idempotencyWindowMs());
     writer.writeInt(settings.maxIdempotencyKeys());
+    settings.series().writeTo(writer);
     writer.writeList(commands, ShardCommand::writeTo);
     return writer.toByteArray();
   }

@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.ByteStringTable;
 import dev.headstart.broker.shard.ChunkKeys;
+import dev.headstart.broker.shard.ChunkLabels;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the keys of a shard's messages in offset order. It holds one chunk, so its memory does not
- * depend on the backlog, and decompresses only a chunk without {@link ChunkKeys}. Used by the apply
+ * depend on the backlog, and decompresses only a chunk of a release before 0.5. Used by the apply
  * thread only.
  */
 final class MessageScanner {
@@ -22,6 +23,8 @@ final class MessageScanner {
   private long chunkClockMs;
   private long chunkTimeMs;
   private ChunkKeys chunkKeys = new ChunkKeys.Builder().build();
+
+  private ChunkLabels chunkLabels = ChunkLabels.NONE;
 
   /** By the index of a key in the chunk. Null until they are needed. */
   private int @Nullable [] keyIds;
@@ -63,6 +66,16 @@ final class MessageScanner {
     return messageIds;
   }
 
+  /** Returns the labels of the chunk of the latest {@link #readKeyIds}. */
+  ChunkLabels getChunkLabels() {
+    return chunkLabels;
+  }
+
+  /** Returns the index in that chunk of the message at {@code messageOffset}. */
+  int getChunkIndex(long messageOffset) {
+    return (int) (messageOffset - chunkFirstOffset);
+  }
+
   /** Must be called after keys may have expired, because their ids are then reused. */
   void forgetKeyIds() {
     keyIds = null;
@@ -89,6 +102,10 @@ final class MessageScanner {
   private void loadChunk() throws IOException {
     SegmentRecord record = repairer.readRecord(messages, offset);
     chunkKeys = ChunkKeys.findKeys(record).orElseGet(() -> scanKeys(record.decompressPayload()));
+    chunkLabels =
+        chunkKeys
+            .findLabels()
+            .orElseGet(() -> ChunkLabels.scanMessages(record.decompressPayload()));
     keyIds = null;
     chunkFirstOffset = record.getFirstOffset();
     chunkEndOffset = record.getEndOffset();

@@ -27,6 +27,10 @@ final class OpenSecond {
     final KeyDictionary.Match match;
     final int firstRow;
     LatencyBuckets latencies = new LatencyBuckets();
+
+    /** Set just before the section is encoded. */
+    byte[] labelRows = SeriesSection.NO_LABELS;
+
     int lastRow;
     int rowCount;
 
@@ -40,6 +44,7 @@ final class OpenSecond {
       Section copy = new Section(match, firstRow);
       copy.latencies = latencies.copy();
       copy.rowCount = rowCount;
+      copy.labelRows = labelRows;
       return copy;
     }
   }
@@ -119,11 +124,12 @@ final class OpenSecond {
     return scoredMatches;
   }
 
-  void restoreSection(SeriesSection stored) {
-    for (SeriesPage.Row storedRow : stored.readRows()) {
+  void restoreSection(SeriesSection stored, OpenLabels labels) {
+    SeriesSection.Content content = stored.readContent();
+    for (SeriesPage.Row storedRow : content.keyRows()) {
       int keyId =
           dictionary.resolveKey(
-              MessageKey.of(Utf8Slice.of(stored.match()), Utf8Slice.of(storedRow.player())));
+              MessageKey.of(Utf8Slice.of(stored.match()), Utf8Slice.of(storedRow.name())));
       growArrays();
       int row = openRow(keyId);
       storedRow.totals().copyCounts(rows.counts, KIND_COUNT * row);
@@ -131,6 +137,7 @@ final class OpenSecond {
       Section section = getSection(dictionary.getMatchId(keyId));
       if (section.rowCount == 1) {
         section.latencies = stored.readLatencies();
+        labels.restoreRows(section.match.id(), content);
       }
     }
   }
@@ -144,10 +151,11 @@ final class OpenSecond {
   }
 
   /** Encodes the sections for {@link SeriesSection#readSections}. */
-  byte[] encode(long second, boolean isCompact) {
+  byte[] encode(long second, boolean isCompact, OpenLabels labels) {
     BinaryWriter writer = new BinaryWriter(1024 + 16 * rowCount);
     if (isCompact) {
-      writeCompact(second, sections, rows, dictionary.getKeys(), writer);
+      encodeLabelRows(labels);
+      writeCompact(second, labels.getHeader(), sections, rows, dictionary.getKeys(), writer);
     } else {
       writer.writeList(sections, (section, target) -> writeReleased(second, section, target));
     }
@@ -155,10 +163,14 @@ final class OpenSecond {
   }
 
   /** Copies the arrays, and returns their encoder, which any thread may call. */
-  Consumer<BinaryWriter> captureSections(long second, ByteStringTable capturedKeys) {
+  Consumer<BinaryWriter> captureSections(
+      long second, ByteStringTable capturedKeys, OpenLabels labels) {
+    encodeLabelRows(labels);
+    SeriesHeader header = labels.getHeader();
     List<Section> capturedSections = sections.stream().map(Section::copy).toList();
     Rows capturedRows = rows.resize(rowCount);
-    return writer -> writeCompact(second, capturedSections, capturedRows, capturedKeys, writer);
+    return writer ->
+        writeCompact(second, header, capturedSections, capturedRows, capturedKeys, writer);
   }
 
   void clear() {
@@ -171,6 +183,10 @@ final class OpenSecond {
     Arrays.fill(rows.counts, 0, KIND_COUNT * rowCount, 0);
     Arrays.fill(rows.scoreSums, 0, rowCount, 0);
     rowCount = 0;
+  }
+
+  private void encodeLabelRows(OpenLabels labels) {
+    sections.forEach(section -> section.labelRows = labels.encodeRows(section.match.id()));
   }
 
   private void growArrays() {
@@ -217,10 +233,16 @@ final class OpenSecond {
   }
 
   private static void writeCompact(
-      long second, List<Section> sections, Rows rows, ByteStringTable keys, BinaryWriter writer) {
-    SeriesSection.writeCompactHeader(sections.size(), writer);
+      long second,
+      SeriesHeader header,
+      List<Section> sections,
+      Rows rows,
+      ByteStringTable keys,
+      BinaryWriter writer) {
+    SeriesSection.writeCompactHeader(header, sections.size(), writer);
     for (Section section : sections) {
-      BinaryWriter content = new BinaryWriter(64 + 24 * section.rowCount);
+      BinaryWriter content =
+          new BinaryWriter(64 + 24 * section.rowCount + section.labelRows.length);
       section.latencies.writeCompact(second, content);
       content.writeVarint(section.rowCount);
       int row = section.firstRow;
@@ -231,6 +253,7 @@ final class OpenSecond {
         SeriesSection.writeCompactTotals(
             rows.counts, KIND_COUNT * row, rows.scoreSums[row], content);
       }
+      content.writeRange(section.labelRows, 0, section.labelRows.length);
       SeriesSection.writeCompactSection(section.match.name(), content.toByteArray(), writer);
     }
   }

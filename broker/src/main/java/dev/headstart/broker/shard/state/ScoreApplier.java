@@ -87,7 +87,15 @@ final class ScoreApplier {
       MessageTiming timing = arrivalTimes.computeTiming(offset, receivedMs, timeMs);
       OpenSecond totals = series.getOpenTotals();
       int start = (int) (offset - command.firstOffset());
+      OpenLabels labels = series.prepareLabels();
       totals.addMessages(keyIds, command.scores(), start, timing, isCurrentFormat);
+      labels.addMessages(
+          keyIds,
+          scanner.getChunkLabels(),
+          scanner.getChunkIndex(offset),
+          command.scores(),
+          command.models(),
+          start);
       entryCohorts.addCohort(timing, totals.getScoredMatches());
     }
     return keyIds;

@@ -2,10 +2,16 @@ package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.ByteStringTable;
 import dev.headstart.broker.shard.MatchNames;
+import dev.headstart.broker.shard.MatchTag;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
 import dev.headstart.broker.shard.SeriesTotals;
+import dev.headstart.broker.shard.SeriesWindow;
+import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.broker.shard.TagValuePage;
+import dev.headstart.broker.shard.TagValues;
+import dev.headstart.broker.shard.WindowQuery;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
@@ -24,8 +30,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The totals of each key, and the latencies of each match, in each second of {@code received_ms}.
- * The apply thread writes; any thread reads.
+ * The totals of each key and label, and the latencies of each match, in each second of {@code
+ * received_ms}. The apply thread writes; any thread reads.
  *
  * <p>Messages are scored in the order in which they were received, so only one second is open, and
  * all earlier ones are final. A second with scores becomes one record, in a log whose offsets are
@@ -45,6 +51,10 @@ public final class SeriesLog {
   private final ExpiryMarks expiryMarks = new ExpiryMarks();
   private final MatchIndex index = new MatchIndex();
   private final OpenSecond openTotals;
+  private final KeyDictionary dictionary;
+  private final TagValueTable tagValues = new TagValueTable();
+  private OpenLabels openLabels;
+  private SeriesSettings settings = SeriesSettings.DEFAULTS;
   private boolean writesCompactRecords;
   private SegmentLog.RollPolicy policy =
       new SegmentLog.RollPolicy(Integer.MAX_VALUE, Long.MAX_VALUE);
@@ -53,6 +63,8 @@ public final class SeriesLog {
   SeriesLog(SegmentLog log, KeyDictionary dictionary) {
     openTotals = new OpenSecond(dictionary);
     this.log = log;
+    this.dictionary = dictionary;
+    openLabels = createLabels(SeriesHeader.UNCOUNTED);
   }
 
   /** See {@link SeriesPage#earliestSecond}. */
@@ -99,10 +111,40 @@ public final class SeriesLog {
     long nextSecond =
         scanSections(
             query.fromSecond(),
+            Long.MAX_VALUE,
             query.match(),
             () -> rows.size() >= MAX_PAGE_ROWS,
             section -> selectRows(section, query, rows));
-    return new SeriesPage(getEarliestSecond(), nextSecond, rows);
+    TagValues values =
+        query.tag() == null
+            ? TagValues.NONE
+            : tagValues.findValues(new MatchTag(query.match(), query.tag()));
+    return new SeriesPage(getEarliestSecond(), nextSecond, rows, values);
+  }
+
+  /**
+   * Sums final seconds. It blocks on the disk for old ones.
+   *
+   * @throws ShardUnavailableException if this replica has not reached the query's end
+   */
+  public SeriesWindow readWindow(WindowQuery query) throws IOException {
+    if (openSecond < query.endSecond()) {
+      throw new ShardUnavailableException("second " + openSecond + " is not scored");
+    }
+    WindowBuilder window = new WindowBuilder();
+    for (long second = query.fromSecond(); second < query.endSecond(); ) {
+      second =
+          scanSections(second, query.endSecond(), query.match(), () -> false, window::addSection);
+    }
+    return window.build(tagValues.findValues(query.match()));
+  }
+
+  public TagValueTable getTagValues() {
+    return tagValues;
+  }
+
+  public TagValuePage readTagValues(List<MatchTag> tags) {
+    return new TagValuePage(openSecond, tags.stream().map(tagValues::findValues).toList());
   }
 
   /** Like {@link #readPage}, for the latencies of all matches. */
@@ -111,19 +153,25 @@ public final class SeriesLog {
     long nextSecond =
         scanSections(
             query.fromSecond(),
+            Long.MAX_VALUE,
             null,
             () -> rows.getRowCount() >= MAX_LATENCY_PAGE_ROWS,
             rows::addSection);
     return new LatencyPage(rows.finishRows(), getEarliestSecond(), nextSecond);
   }
 
-  /** Loads the section of {@link #captureState}, which is empty in a checkpoint without series. */
-  void restore(byte[] encoded) {
+  void restoreState(Checkpoint checkpoint) {
+    tagValues.restoreState(checkpoint);
+    byte[] encoded = checkpoint.getContent(CheckpointSection.SERIES);
     if (encoded.length > 0) {
       BinaryReader reader = new BinaryReader(encoded);
       openSecond = reader.readLong();
       index.restore(reader.readBytes(), 0);
-      SeriesSection.readSections(reader, openSecond, null, openTotals::restoreSection);
+      checkpoint.readSection(
+          CheckpointSection.OPEN_LABELS,
+          labels -> openLabels = OpenLabels.readFrom(labels, dictionary, tagValues, openSecond));
+      SeriesSection.readSections(
+          reader, openSecond, null, section -> openTotals.restoreSection(section, openLabels));
     }
   }
 
@@ -131,7 +179,9 @@ public final class SeriesLog {
   void captureState(Checkpoint.Builder checkpoint, ByteStringTable capturedKeys) {
     long second = openSecond;
     Supplier<byte[]> capturedIndex = index.captureRanges();
-    Consumer<BinaryWriter> sections = openTotals.captureSections(second, capturedKeys);
+    Consumer<BinaryWriter> sections = openTotals.captureSections(second, capturedKeys, openLabels);
+    checkpoint.addSection(CheckpointSection.OPEN_LABELS, openLabels::writeTo);
+    tagValues.captureState(checkpoint);
     checkpoint.addDeferredSection(
         CheckpointSection.SERIES,
         writer -> {
@@ -147,6 +197,7 @@ public final class SeriesLog {
 
   void beginEntry(LogEntry entry, SegmentLog.RollPolicy policy) {
     this.policy = policy;
+    settings = entry.settings().series();
     writesCompactRecords = entry.version() >= 6;
   }
 
@@ -155,7 +206,18 @@ public final class SeriesLog {
     if (timeMs >= (openSecond + 1) * 1000) {
       appendOpenSecond(clockMs);
       openSecond = timeMs / 1000;
+      tagValues.expireMatches(getEarliestSecond());
     }
+  }
+
+  /**
+   * Must precede {@link OpenSecond#addMessages}, because a second's first messages fix its tags.
+   */
+  OpenLabels prepareLabels() {
+    if (openTotals.isEmpty() && writesCompactRecords) {
+      openLabels = createLabels(SeriesHeader.of(settings.tags(), ""));
+    }
+    return openLabels;
   }
 
   OpenSecond getOpenTotals() {
@@ -175,17 +237,29 @@ public final class SeriesLog {
         log.append(Integer.MAX_VALUE, clockMs, new byte[Integer.BYTES], policy);
       }
       openTotals.listMatches().forEach(match -> index.addRun(match, openSecond, openSecond + 1));
-      byte[] payload = openTotals.encode(openSecond, writesCompactRecords);
+      byte[] payload = openTotals.encode(openSecond, writesCompactRecords, openLabels);
       log.append((int) (openSecond + 1 - log.getEndOffset()), clockMs, payload, policy);
       openTotals.clear();
+      openLabels = createLabels(SeriesHeader.UNCOUNTED);
     }
   }
 
+  private OpenLabels createLabels(SeriesHeader header) {
+    return new OpenLabels(
+        dictionary,
+        tagValues,
+        openSecond,
+        header,
+        !header.tags().isEmpty() && settings.isOnlyShard());
+  }
+
   /**
-   * Visits the sections of {@code match}, or of all matches, and returns the next second to read.
+   * Visits the sections of {@code match}, or of all matches, before {@code limitSecond}, and
+   * returns the next second to read.
    */
   private long scanSections(
       long fromSecond,
+      long limitSecond,
       @Nullable String match,
       BooleanSupplier isFull,
       Consumer<SeriesSection> visitor)
@@ -199,25 +273,47 @@ public final class SeriesLog {
       for (OffsetGap gap : gaps) {
         second = second >= gap.firstOffset() ? Math.max(second, gap.endOffset()) : second;
       }
-      if (second >= endSecond) {
+      if (second >= Math.min(endSecond, limitSecond)) {
         return Math.max(second, finalEndSecond);
       }
       for (SegmentRecord record : log.read(second, second + 1, 1)) {
         second = record.getEndOffset();
         readBytes += record.getBytes().length;
-        SeriesSection.readSections(record.openPayload(), second - 1, match, visitor);
+        if (second <= limitSecond) {
+          SeriesSection.readSections(record.openPayload(), second - 1, match, visitor);
+        }
       }
     }
     return second;
   }
 
+  /** Which values are {@link TagValues#OTHER} depends on the other shards, so that reads all. */
+  private static void selectTagRows(
+      SeriesSection section, String tag, @Nullable String value, List<SeriesPage.Row> selected) {
+    SeriesSection.Content content = section.readContent();
+    int tagIndex = section.header().tags().indexOf(tag);
+    if (tagIndex < 0 && section.mayHaveUncountedTags(content)) {
+      selected.add(SeriesPage.Row.ofUncounted(section.second()));
+    }
+    for (SeriesSection.LabelRow row : section.listLabelRows(content)) {
+      if (row.tagIndex() == tagIndex
+          && (value == null || value.equals(TagValues.OTHER) || value.equals(row.value()))) {
+        selected.add(new SeriesPage.Row(section.second(), row.value(), row.totals()));
+      }
+    }
+  }
+
   private static void selectRows(
       SeriesSection section, SeriesQuery query, List<SeriesPage.Row> selected) {
+    if (query.tag() != null) {
+      selectTagRows(section, query.tag(), query.tagValue(), selected);
+      return;
+    }
     List<SeriesPage.Row> rows = section.readRows();
     rows.removeIf(
         row ->
             row.totals().isEmpty()
-                || (query.player() != null && !query.player().equals(row.player())));
+                || (query.player() != null && !query.player().equals(row.name())));
     if (query.player() != null || query.byPlayer()) {
       selected.addAll(rows);
     } else if (!rows.isEmpty()) {

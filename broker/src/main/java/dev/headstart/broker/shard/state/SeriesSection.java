@@ -7,24 +7,43 @@ import dev.headstart.broker.shard.SeriesTotals;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One match's part of a series record: its latencies in one second, and then its keys' totals.
+ * One match's part of a series record: its latencies in one second, its keys' totals, and its
+ * labels'.
  *
  * <p>Releases before 0.5 wrote a list of sections with fixed-width numbers, and their entries still
  * do. The compact encoding starts with {@link #COMPACT_MARKER}, which no list does. Its row is the
- * player as in a message, a byte of flags, a varint for each count that is not 0, and the sum.
+ * player as in a message, a byte of flags, a varint for each count that is not 0, and the sum. A
+ * {@link SeriesHeader} precedes the sections. A match with labels ends with whether it had tags,
+ * and its label rows, each of which has the index of its tag and its value in place of the player.
  */
 @SuppressWarnings("ArrayRecordComponent") // Sections are never compared.
-record SeriesSection(long second, String match, boolean isCompact, byte[] content) {
+record SeriesSection(
+    long second, String match, boolean isCompact, SeriesHeader header, byte[] content) {
+  static final byte[] NO_LABELS = {};
+
   private static final int COMPACT_MARKER = 0xFF;
 
   // The lower bits of a row's flags tell which counts are not 0.
   private static final int OMITS_COUNTS_OF_ONE = 1 << SeriesTotals.KIND_COUNT;
   private static final int HAS_FLOAT_SUM = OMITS_COUNTS_OF_ONE << 1;
+
+  /** The totals of one value of the tag with {@code tagIndex} in the header. */
+  record LabelRow(int tagIndex, String value, SeriesTotals totals) {}
+
+  /** The decoded rows. {@code hasTags} tells whether a message had a tag, counted or not. */
+  record Content(List<SeriesPage.Row> keyRows, boolean hasTags, List<LabelRow> labelRows) {
+    SeriesTotals sumKeyRows() {
+      SeriesTotals totals = new SeriesTotals();
+      keyRows.forEach(row -> totals.addTotals(row.totals()));
+      return totals;
+    }
+  }
 
   /** Visits the section of {@code requestedMatch}, or every section if that is null. */
   static void readSections(
@@ -34,11 +53,19 @@ record SeriesSection(long second, String match, boolean isCompact, byte[] conten
       Consumer<SeriesSection> visitor) {
     boolean isCompact = reader.peekByte() == COMPACT_MARKER;
     reader.skipBytes(isCompact ? 1 : 0);
+    SeriesHeader header = isCompact ? SeriesHeader.readFrom(reader) : SeriesHeader.UNCOUNTED;
+    byte[] requestedName = requestedMatch == null ? null : requestedMatch.getBytes(UTF_8);
     for (int count = readLength(reader, isCompact); count > 0; count--) {
-      String match = new String(reader.readRange(readLength(reader, isCompact)), UTF_8);
+      byte[] name = reader.readRange(readLength(reader, isCompact));
       int contentBytes = readLength(reader, isCompact);
-      if (requestedMatch == null || requestedMatch.equals(match)) {
-        visitor.accept(new SeriesSection(second, match, isCompact, reader.readRange(contentBytes)));
+      if (requestedName == null || Arrays.equals(requestedName, name)) {
+        visitor.accept(
+            new SeriesSection(
+                second,
+                new String(name, UTF_8),
+                isCompact,
+                header,
+                reader.readRange(contentBytes)));
       } else {
         reader.skipBytes(contentBytes);
       }
@@ -51,7 +78,55 @@ record SeriesSection(long second, String match, boolean isCompact, byte[] conten
 
   /** Returns a row for each key. */
   List<SeriesPage.Row> readRows() {
+    return readKeyRows(new BinaryReader(content));
+  }
+
+  Content readContent() {
     BinaryReader reader = new BinaryReader(content);
+    List<SeriesPage.Row> keyRows = readKeyRows(reader);
+    if (reader.getRemainingBytes() == 0) {
+      return new Content(keyRows, /* hasTags= */ false, List.of());
+    }
+    boolean hasTags = reader.readByte() != 0;
+    List<LabelRow> labelRows = new ArrayList<>();
+    for (int count = reader.readVarint(Integer.MAX_VALUE); count > 0; count--) {
+      labelRows.add(
+          new LabelRow(
+              reader.readVarint(header.tags().size() - 1),
+              SeriesHeader.readText(reader),
+              readCompactTotals(reader)));
+    }
+    return new Content(keyRows, hasTags, labelRows);
+  }
+
+  /** Returns whether a tag that the header lacks may have had messages. */
+  boolean mayHaveUncountedTags(Content decoded) {
+    return decoded.hasTags() || header.tags().isEmpty();
+  }
+
+  /**
+   * Returns the label rows of {@code decoded}, with that of the main model, and none without a
+   * model.
+   */
+  List<LabelRow> listLabelRows(Content decoded) {
+    List<LabelRow> rows = new ArrayList<>();
+    SeriesTotals mainTotals = decoded.sumKeyRows();
+    for (LabelRow row : decoded.labelRows()) {
+      boolean isModel = row.tagIndex() == SeriesHeader.MODEL_INDEX;
+      if (isModel) {
+        mainTotals.subtractTotals(row.totals());
+      }
+      if (!isModel || !row.value().isEmpty()) {
+        rows.add(row);
+      }
+    }
+    if (!header.mainModel().isEmpty() && !mainTotals.isEmpty()) {
+      rows.add(new LabelRow(SeriesHeader.MODEL_INDEX, header.mainModel(), mainTotals));
+    }
+    return rows;
+  }
+
+  private List<SeriesPage.Row> readKeyRows(BinaryReader reader) {
     var unused = readLatencies(reader);
     List<SeriesPage.Row> rows = new ArrayList<>();
     for (int count = readLength(reader, isCompact); count > 0; count--) {
@@ -60,8 +135,9 @@ record SeriesSection(long second, String match, boolean isCompact, byte[] conten
     return rows;
   }
 
-  static void writeCompactHeader(int sectionCount, BinaryWriter writer) {
+  static void writeCompactHeader(SeriesHeader header, int sectionCount, BinaryWriter writer) {
     writer.writeByte(COMPACT_MARKER);
+    header.writeTo(writer);
     writer.writeVarint(sectionCount);
   }
 
@@ -96,6 +172,10 @@ record SeriesSection(long second, String match, boolean isCompact, byte[] conten
   private SeriesPage.Row readCompactRow(BinaryReader reader) {
     int lengthCode = reader.readVarint(Integer.MAX_VALUE);
     String player = lengthCode == 0 ? null : new String(reader.readRange(lengthCode - 1), UTF_8);
+    return new SeriesPage.Row(second, player, readCompactTotals(reader));
+  }
+
+  private static SeriesTotals readCompactTotals(BinaryReader reader) {
     int flags = reader.readByte();
     int[] counts = new int[SeriesTotals.KIND_COUNT];
     for (int kind = 0; kind < counts.length; kind++) {
@@ -106,7 +186,7 @@ record SeriesSection(long second, String match, boolean isCompact, byte[] conten
     }
     double scoreSum =
         (flags & HAS_FLOAT_SUM) != 0 ? Float.intBitsToFloat(reader.readInt()) : reader.readDouble();
-    return new SeriesPage.Row(second, player, SeriesTotals.fromCounts(counts, 0, scoreSum));
+    return SeriesTotals.fromCounts(counts, 0, scoreSum);
   }
 
   private LatencyBuckets readLatencies(BinaryReader reader) {

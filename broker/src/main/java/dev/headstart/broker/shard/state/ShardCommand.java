@@ -2,9 +2,12 @@ package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.MatchTag;
 import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardBlock;
+import dev.headstart.broker.shard.TagValuePage;
+import dev.headstart.broker.shard.TagValues;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.Tenants;
@@ -67,6 +70,7 @@ public sealed interface ShardCommand {
               reader.readLong());
       case AddScoreTimes.TYPE -> new AddScoreTimes(reader.readList(ScoreTimes::readFrom));
       case AddLateCommits.TYPE -> new AddLateCommits(reader.readList(LateCommits::readRow));
+      case AgreeTagValues.TYPE -> AgreeTagValues.readFields(reader);
       case AddNotes.TYPE -> new AddNotes(reader.readBytes());
       case SetRetention.UNVERSIONED_TYPE ->
           new SetRetention(RetentionOverride.readUnversioned(reader));
@@ -497,6 +501,50 @@ public sealed interface ShardCommand {
     @Override
     public int getEncodedBytes() {
       return Byte.BYTES + Integer.BYTES + payload.length;
+    }
+  }
+
+  /**
+   * Replaces the shard's first values of each tag with those of all shards; see {@link TagValues}.
+   */
+  record AgreeTagValues(Map<MatchTag, TagValues> valuesByTag) implements ShardCommand {
+    private static final int TYPE = 68;
+
+    /** Selects those of {@code tags} whose values, in the merged {@code page}, cannot change. */
+    public static AgreeTagValues ofFinalValues(List<MatchTag> tags, TagValuePage page) {
+      Map<MatchTag, TagValues> valuesByTag = new LinkedHashMap<>();
+      for (int index = 0; index < tags.size(); index++) {
+        if (page.values().get(index).isFullBefore(page.openSecond())) {
+          valuesByTag.put(tags.get(index), page.values().get(index));
+        }
+      }
+      return new AgreeTagValues(valuesByTag);
+    }
+
+    private static AgreeTagValues readFields(BinaryReader reader) {
+      Map<MatchTag, TagValues> valuesByTag = new LinkedHashMap<>();
+      for (int count = reader.readInt(); count > 0; count--) {
+        valuesByTag.put(MatchTag.readFrom(reader), TagValues.readFrom(reader));
+      }
+      return new AgreeTagValues(valuesByTag);
+    }
+
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeInt(valuesByTag.size());
+      valuesByTag.forEach(
+          (tag, values) -> {
+            tag.writeTo(writer);
+            values.writeTo(writer);
+          });
+    }
+
+    @Override
+    public int getEncodedBytes() {
+      BinaryWriter writer = new BinaryWriter(1024 * valuesByTag.size());
+      writeTo(writer);
+      return writer.getLengthBytes();
     }
   }
 

@@ -157,7 +157,7 @@ public final class ShardState {
         CheckpointSection.OFFSET_GAPS, reader -> timeline = OffsetTimeline.readFrom(reader));
     expiredTimes.restoreState(checkpoint);
     keys.restoreState(checkpoint);
-    series.restore(checkpoint.getContent(CheckpointSection.SERIES));
+    series.restoreState(checkpoint);
     arrivalTimes.restoreState(checkpoint);
     ingress.restoreState(checkpoint);
     activity.restoreState(checkpoint);
@@ -219,6 +219,8 @@ public final class ShardState {
       SegmentLog.RollPolicy policy =
           ShardRetention.createRollPolicy(settings, retention.getSeriesRetentionMs(settings));
       logs.history().append(1, getClockMs(), getTimeMs(), notes.payload(), policy);
+    } else if (command instanceof ShardCommand.AgreeTagValues agreement) {
+      agreement.valuesByTag().forEach(series.getTagValues()::applyAgreement);
     } else if (command instanceof ShardCommand.SetRetention change) {
       retention.updateOverride(change.retention());
     } else if (command instanceof ShardCommand.RaiseFloor raise) {

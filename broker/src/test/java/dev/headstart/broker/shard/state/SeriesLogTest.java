@@ -213,7 +213,7 @@ class SeriesLogTest {
     for (long second = query.fromSecond(); second < openSecond; ) {
       SeriesPage page = replica.getState().getSeries().readPage(query.withFromSecond(second));
       for (SeriesPage.Row row : page.rows()) {
-        List<Float> rowScores = expected.remove(new Key(row.second(), row.player()));
+        List<Float> rowScores = expected.remove(new Key(row.second(), row.name()));
         assertThat(rowScores)
             .filteredOn(score -> score.isNaN())
             .hasSize((int) row.totals().getErrorCount());
