@@ -43,8 +43,9 @@ public final class AdmissionGate {
   private final RateLimits limits;
   private final AdmissionWindow window;
   private final FairQueue queue;
-  private final SaveTracker saves;
   private AdmissionNotice announced;
+  private long admittedCount;
+  private long finishedCount;
 
   private long intervalStartMs;
   private double intervalOfferedCount;
@@ -65,7 +66,6 @@ public final class AdmissionGate {
         new AdmissionWindow(
             config.admission(), config.autoscaler().workerRate().perSecond(), nowMs);
     queue = new FairQueue(window, gates, config.autoscaler().failoverStall().toMillis());
-    saves = new SaveTracker(nowMs);
     intervalStartMs = nowMs;
     lastPartMs = nowMs;
     Tenants tenants = Tenants.of(config.tenants());
@@ -115,7 +115,7 @@ public final class AdmissionGate {
 
   /** Records that the save of an admitted batch has ended, whatever its outcome. */
   public synchronized void finishBatch(long messageCount) {
-    saves.finishMessages(messageCount);
+    finishedCount += messageCount;
     window.finishMessages((double) messageCount);
   }
 
@@ -127,15 +127,13 @@ public final class AdmissionGate {
     List<Runnable> completions = new ArrayList<>();
     Optional<AdmissionNotice> notice;
     synchronized (this) {
-      window.detectOverflow(nowMs);
+      window.advanceTime(clusterTimeMs, nowMs);
       queue.reviewBatches(
           (entry, isAdmitted) -> {
             Optional<Refusal> result = settleBatch(entry.batch, isAdmitted, nowMs);
             completions.add(() -> entry.result.complete(result));
           },
-          clusterTimeMs,
           nowMs);
-      saves.advanceTime(nowMs);
       notice = needsNotice(nowMs) ? Optional.of(createNotice(false, nowMs)) : Optional.empty();
     }
     completions.forEach(Runnable::run);
@@ -144,15 +142,13 @@ public final class AdmissionGate {
 
   /** Measures the drain rate from the latest counts of all shards. */
   public synchronized void recordProgress(List<ShardProgress> shards, long nowMs) {
-    double unsavedCount = (double) (saves.getAdmittedCount() - saves.getFinishedCount());
-    long saveMs = saves.getSaveMs();
+    double unsavedCount = (double) (admittedCount - finishedCount);
     long waitMs = queue.getBlockedWaitMs(nowMs);
     for (AdmissionNotice peer : gates.listNotices(nowMs)) {
       unsavedCount += (double) (peer.admittedCount() - peer.finishedCount());
-      saveMs = Math.max(saveMs, peer.saveMs());
       waitMs = Math.max(waitMs, peer.waitMs());
     }
-    window.addProgress(shards, unsavedCount, saveMs, waitMs > 0, nowMs);
+    window.addProgress(shards, unsavedCount, waitMs > 0, nowMs);
   }
 
   /** Returns whether a batch must be admitted in parts, to leave capacity for other batches. */
@@ -291,7 +287,7 @@ public final class AdmissionGate {
   public synchronized boolean isIdle() {
     return queue.getWaitingCount() == 0
         && announced.waitMs() == 0
-        && saves.getAdmittedCount() == saves.getFinishedCount()
+        && admittedCount == finishedCount
         && window.isEmpty();
   }
 
@@ -345,7 +341,7 @@ public final class AdmissionGate {
   }
 
   private void addToWindow(long messageCount, long nowMs) {
-    saves.admitMessages(messageCount);
+    admittedCount += messageCount;
     intervalAdmittedCount += (double) messageCount;
     window.addMessages((double) messageCount, nowMs);
   }
@@ -361,8 +357,10 @@ public final class AdmissionGate {
   private boolean needsNotice(long nowMs) {
     long changedCount =
         Math.max(
-            saves.getAdmittedCount() - announced.admittedCount(),
-            window.hasDrainRate() ? saves.getFinishedCount() - announced.finishedCount() : 0);
+            admittedCount
+                - announced.admittedCount()
+                + Math.max(0, queue.getClaimedCount() - announced.claimedCount()),
+            window.hasDrainRate() ? finishedCount - announced.finishedCount() : 0);
     return gates.getGateCount() > 1
         && ((usesWindow && changedCount > NOTICE_SECONDS * window.getCapacity())
             || queue.getBlockedWaitMs(nowMs) != announced.waitMs()
@@ -375,9 +373,9 @@ public final class AdmissionGate {
             brokerId,
             announced.startMs(),
             nowMs,
-            saves.getAdmittedCount(),
-            saves.getFinishedCount(),
-            saves.getSaveMs(),
+            admittedCount,
+            finishedCount,
+            queue.getClaimedCount(),
             queue.getBlockedWaitMs(nowMs),
             limits.announceCeilingCount(),
             limits.getLargeBatchCount(),

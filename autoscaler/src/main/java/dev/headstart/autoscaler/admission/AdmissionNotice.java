@@ -10,7 +10,7 @@ import java.util.Map;
  * @param timeMs the time of the counts, on the same clock
  * @param admittedCount messages that have entered the window
  * @param finishedCount those of them whose save has ended
- * @param saveMs the longest time that a save has reached in the last 1 to 2 s
+ * @param claimedCount messages that wait for the other gates to learn of them
  * @param waitMs how long the oldest batch that waits for the drain rate has waited, or 0
  * @param ceilingCount messages of ordinary batches that were charged to the cluster's ceiling
  * @param largeBatchCount the same for large batches
@@ -22,7 +22,7 @@ public record AdmissionNotice(
     long timeMs,
     long admittedCount,
     long finishedCount,
-    long saveMs,
+    long claimedCount,
     long waitMs,
     long ceilingCount,
     long largeBatchCount,

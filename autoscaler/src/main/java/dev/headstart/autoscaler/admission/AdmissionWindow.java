@@ -33,6 +33,8 @@ final class AdmissionWindow {
   /** Workers that are busy for less than this share while a queue stands are not its cause. */
   private static final double MIN_SHORTAGE_UTILIZATION = 0.75;
 
+  private static final double SATURATED_UTILIZATION = 0.9;
+
   private static final long UTILIZATION_WINDOW_MS = 1500;
   private static final long LOOKAHEAD_MS = 500;
   private static final long OVERFLOW_MARGIN_MS = 150;
@@ -43,15 +45,19 @@ final class AdmissionWindow {
   private final BacklogModel backlog;
   private final QueueBudget budget;
   private final ScoringFrontier frontier = new ScoringFrontier();
+  private final LatencyTarget target;
   private final DrainMeter drain;
   private final MovingAverage utilization = new MovingAverage(UTILIZATION_WINDOW_MS);
+  private final CountHistory admittedHistory;
   private final CountHistory finishedHistory;
+  private double admittedCount;
   private double finishedCount;
 
   /** Admitted messages that the frontier has not passed, unsaved ones included. */
   private double undrainedCount;
 
   private long overloadMs;
+  private long clusterTimeMs;
 
   /** Until then, arrivals include batches that were delayed, and predict nothing. */
   private long catchUpEndMs = Long.MIN_VALUE;
@@ -67,7 +73,9 @@ final class AdmissionWindow {
     fleet = new CapacityModel(workerRate);
     backlog = new BacklogModel(nowMs);
     budget = new QueueBudget(deadlineMs);
-    drain = new DrainMeter(deadlineMs, budget.getMaxLatencyMs());
+    target = new LatencyTarget(deadlineMs, budget.getMaxLatencyMs());
+    drain = new DrainMeter(deadlineMs, budget.getMaxLatencyMs(), target);
+    admittedHistory = new CountHistory(0, nowMs);
     finishedHistory = new CountHistory(0, nowMs);
     utilization.addValue(1, UTILIZATION_WINDOW_MS);
   }
@@ -77,22 +85,23 @@ final class AdmissionWindow {
     if (!isFleetKnown) {
       return Double.POSITIVE_INFINITY;
     }
-    double share = interpolate(MAX_BUDGET_SHARE, isOverloaded() ? OVERLOAD_BUDGET_SHARE : 1, rank);
+    double overloadShare =
+        Math.min(
+            1, Math.max(OVERLOAD_BUDGET_SHARE, target.getTargetMs() / budget.getMaxLatencyMs()));
+    double share = interpolate(MAX_BUDGET_SHARE, isOverloaded() ? overloadShare : 1, rank);
     long budgetMs = isOutputBlocked ? 0 : Math.round(share * budget.getMaxBacklogMs()) - waitedMs;
     return computeRoom(predictCount(budgetMs, nowMs), backlog.getMessageCount(nowMs), messageCount);
   }
 
   /** Like {@link #getFleetRoom}, for the measured drain rate. */
   double getDrainRoom(double messageCount, double rank, long waitedMs, long nowMs) {
-    double maxLatencyMs = (double) budget.getMaxLatencyMs();
-    double lowestLatencyMs =
-        Math.max(
-            isOverloaded() ? drain.getOverloadLatencyMs(nowMs) : LATENCY_OF_DEADLINE * deadlineMs,
-            (double) drain.getSaturationLatencyMs());
-    double latencyMs = interpolate(maxLatencyMs, Math.min(lowestLatencyMs, maxLatencyMs), rank);
-    // Raising all ranks by the same time keeps their order.
-    latencyMs +=
-        Math.max(0, drain.getLongPathLatencyMs() - Math.min(lowestLatencyMs, maxLatencyMs));
+    double heavyLatencyMs =
+        isPathSuspect()
+            ? target.getTargetMs(clusterTimeMs)
+            : Math.max(target.getTargetMs(), isOverloaded() ? 0 : LATENCY_OF_DEADLINE * deadlineMs);
+    double lightLatencyMs =
+        Math.max((double) budget.getMaxLatencyMs(), MAX_BUDGET_SHARE * heavyLatencyMs);
+    double latencyMs = interpolate(lightLatencyMs, heavyLatencyMs, rank);
     return computeRoom(
         predictDrainedCount(Math.round(latencyMs) - waitedMs, nowMs), undrainedCount, messageCount);
   }
@@ -117,6 +126,7 @@ final class AdmissionWindow {
 
   void addMessages(double messageCount, long nowMs) {
     backlog.addMessages(messageCount, nowMs);
+    admittedCount += messageCount;
     undrainedCount += messageCount;
     isEmpty &= messageCount == 0;
   }
@@ -127,12 +137,14 @@ final class AdmissionWindow {
 
   /** Records a refusal because of the drain rate, which is certain to be an overload. */
   void recordDrainRefusal(long nowMs) {
-    drain.recordShortage(nowMs);
-    overloadMs = 2 * allowanceMs;
+    drain.recordShortage(!isOverloaded(), nowMs);
+    // The overload's own target must not prolong it.
+    overloadMs = isOverloaded() ? overloadMs : 2 * allowanceMs;
   }
 
   /** The end of the window is worth its risk only while it can avoid refusals altogether. */
-  void detectOverflow(long nowMs) {
+  void advanceTime(long clusterTimeMs, long nowMs) {
+    this.clusterTimeMs = clusterTimeMs;
     long budgetMs = budget.getMaxBacklogMs();
     double count = backlog.getMessageCount(nowMs);
     if (isFleetKnown
@@ -146,25 +158,16 @@ final class AdmissionWindow {
 
   /** Measures the drain rate. The parameters cover all gates. */
   void addProgress(
-      List<ShardProgress> shards,
-      double unsavedCount,
-      long saveMs,
-      boolean hasWaitingBatch,
-      long nowMs) {
-    if (hasWaitingBatch || saveMs > DrainMeter.PERIOD_MS) {
-      catchUpEndMs = nowMs + 2 * LOOKAHEAD_MS;
-    }
+      List<ShardProgress> shards, double unsavedCount, boolean hasWaitingBatch, long nowMs) {
     // A shard without a leader must not stop the others' traffic for as long as it has none.
     ScoringFrontier.Reading reading =
         frontier.readProgress(
             shards.stream().filter(shard -> shard.ageMs() <= deadlineMs).toList(), nowMs);
-    drain.addReading(
-        reading.drainedCount(),
-        reading.pendingCount() + unsavedCount,
-        reading.lagMs() + saveMs,
-        hasWaitingBatch || overloadMs > 0,
-        fleet.getCapacity(),
-        nowMs);
+    admittedHistory.addSample(admittedCount, nowMs);
+    long unsavedSinceMs = admittedHistory.findTimeMs(admittedCount - unsavedCount);
+    if (hasWaitingBatch || nowMs - unsavedSinceMs > DrainMeter.PERIOD_MS) {
+      catchUpEndMs = nowMs + 4 * LOOKAHEAD_MS;
+    }
     // What was saved since the shards were read is in neither count, and as much may have drained.
     long ageMs = Math.min(reading.ageMs(), DrainMeter.PERIOD_MS);
     finishedHistory.addSample(finishedCount, nowMs);
@@ -173,6 +176,22 @@ final class AdmissionWindow {
     isEmpty = unsavedCount + reading.pendingCount() + savedCount <= 0;
     double drainedCount = hasDrainRate() ? drain.getRate() * ageMs / 1000 : savedCount;
     undrainedCount = unsavedCount + Math.max(0, reading.pendingCount() + savedCount - drainedCount);
+    // Messages drain in about the order of their admission, so one stuck save is no queue.
+    double count = unsavedCount + reading.pendingCount() + savedCount;
+    // The peers' counts lag, so the very oldest message could seem to precede a pause.
+    double errorCount = Math.min(count / 20, 3 * AdmissionGate.NOTICE_SECONDS * getCapacity());
+    long oldestMs = admittedHistory.findTimeMs(admittedCount - count + errorCount);
+    admittedHistory.discardBefore(oldestMs);
+    drain.addReading(
+        reading.drainedCount(),
+        reading.pendingCount() + unsavedCount,
+        Math.max(reading.lagMs(), nowMs - ageMs - oldestMs),
+        reading.lagMs(),
+        hasWaitingBatch || overloadMs > 0,
+        hasWaitingBatch,
+        isPathSuspect(),
+        fleet.getCapacity(),
+        nowMs);
   }
 
   /** Ends a report interval of {@code durationMs}. */
@@ -190,11 +209,16 @@ final class AdmissionWindow {
     List<PipelineReading> readings = reports.stream().map(AdmissionReport::pipeline).toList();
     isOutputBlocked = readings.stream().anyMatch(PipelineReading::outputBlocked);
     // A slowdown's queue is no overhead of the path.
-    if (!(drain.hasShortage(nowMs) && drain.isQueueStanding() && overloadMs > 0)) {
+    boolean isSlowdown =
+        getShortResource() == Refusal.Resource.BROKERS
+            || (drain.hasShortage(nowMs) && overloadMs > 0);
+    if (isSlowdown && drain.isQueueStanding()) {
+      budget.skipReadings();
+    } else {
       budget.addReadings(readings, gates.getBacklogCount(), fleet.getCapacity());
     }
     long stepMs = Math.min(durationMs, TrafficDigest.INTERVAL_MS);
-    if (drain.isQueueStanding() && workerCount > 0) {
+    if ((drain.isQueueStanding() || isOverloaded()) && workerCount > 0) {
       utilization.addValue(
           gates.sumRates(report -> report.pipeline().workerBusyMs()) / 1000 / workerCount,
           (double) stepMs);
@@ -266,6 +290,11 @@ final class AdmissionWindow {
         Double.isFinite(room) ? Math.max(0, count + room) : 0, count, getCapacity(), waitingCount);
   }
 
+  /** Busy workers prove that the window is large enough for the path. */
+  private boolean isPathSuspect() {
+    return isOverloaded() && utilization.getMean() < SATURATED_UTILIZATION;
+  }
+
   private double getLargeBatchWindow(double messagesPerSecond) {
     return LARGE_BATCH_SHARE * messagesPerSecond * budget.getMaxBacklogMs() / 1000;
   }
@@ -276,6 +305,9 @@ final class AdmissionWindow {
 
   /** The drain rate grows with the fleet, unless the brokers have proved to be its limit. */
   private double predictDrainedCount(long durationMs, long nowMs) {
+    if (isFleetKnown && drain.isStalled()) {
+      return 0;
+    }
     if (!hasDrainRate()) {
       // A stall gives no rate, but no path is faster than its fleet.
       return drain.isQueueStanding() && isFleetKnown

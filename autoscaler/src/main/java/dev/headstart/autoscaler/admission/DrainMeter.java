@@ -25,12 +25,13 @@ final class DrainMeter {
   /** A rate that has proved too low stays known this long after its queue has gone. */
   private static final long SHORTAGE_MEMORY_MS = 10_000;
 
-  private record Progress(long timeMs, double drainedCount, double fleetCapacity) {}
+  private static final double RISE_RATIO = 1.05;
+
+  private record Progress(long timeMs, double drainedCount, long latencyMs, double fleetCapacity) {}
 
   private final long maxLatencyMs;
   private final QueueDetector queue;
-  private final OverloadLatency overloadLatency;
-  private final LongPathDetector longPath;
+  private final LatencyTarget target;
   private final Deque<Progress> history = new ArrayDeque<>();
   private long peakLatencyMs;
   private double drainedCount;
@@ -38,17 +39,18 @@ final class DrainMeter {
   private double fleetCapacity;
   private long shortageEndMs = Long.MIN_VALUE;
   private long stallEndMs = Long.MIN_VALUE / 2;
+  private long progressMs = Long.MIN_VALUE / 2;
   private boolean isStanding;
+  private boolean isStalled;
 
   /** Gaps and long-term rates before this time show only the demand. */
   private long queueStartMs;
 
   /** {@code maxLatencyMs} is the part of {@code deadlineMs} that the cluster may use. */
-  DrainMeter(long deadlineMs, long maxLatencyMs) {
+  DrainMeter(long deadlineMs, long maxLatencyMs, LatencyTarget target) {
     this.maxLatencyMs = maxLatencyMs;
     queue = new QueueDetector(deadlineMs, maxLatencyMs);
-    overloadLatency = new OverloadLatency(deadlineMs);
-    longPath = new LongPathDetector(deadlineMs);
+    this.target = target;
   }
 
   /**
@@ -56,61 +58,61 @@ final class DrainMeter {
    *
    * @param newCount the messages that have drained since the previous reading
    * @param latencyMs the age of the oldest of the {@code undrainedCount} other messages
+   * @param scoringLagMs the age of the oldest of those that are committed
    * @param isLimiting whether batches are waiting or being refused
    */
   void addReading(
       double newCount,
       double undrainedCount,
       long latencyMs,
+      long scoringLagMs,
       boolean isLimiting,
+      boolean hasWaitingBatch,
+      boolean isOverloaded,
       double currentCapacity,
       long nowMs) {
+    progressMs = newCount > 0 ? nowMs : progressMs;
+    isStalled = Math.min(scoringLagMs, nowMs - progressMs) > maxLatencyMs;
     peakLatencyMs = Math.max(peakLatencyMs, latencyMs);
-    isStanding = queue.isStanding(peakLatencyMs);
+    isStanding = queue.isStanding(peakLatencyMs, target.getPathLatencyMs());
     queueStartMs = isStanding ? queueStartMs : nowMs;
     if (newCount > 0) {
       drainedCount += newCount;
-      measureRate(undrainedCount, nowMs);
+      measureRate(undrainedCount, isOverloaded, nowMs);
       queue.addLatency(peakLatencyMs, isLimiting, nowMs);
-      boolean isShortage = isLimiting && hasShortage(nowMs);
-      overloadLatency.addLatency(peakLatencyMs, isShortage, nowMs);
-      // The lower target keeps a queue that is too short to count as standing.
-      boolean hasQueue =
-          isStanding
-              || (overloadLatency.isVolatile(nowMs)
-                  && Math.min((double) peakLatencyMs, 1000 * undrainedCount / rate)
-                      > maxLatencyMs / 2.0);
-      if (peakLatencyMs > maxLatencyMs || (isShortage && hasQueue)) {
+      target.addLatency(peakLatencyMs, isOverloaded, nowMs);
+      boolean isFull = isStanding || (isOverloaded && peakLatencyMs > target.getPathLatencyMs());
+      if (peakLatencyMs > maxLatencyMs || (isLimiting && hasShortage(nowMs) && isFull)) {
         shortageEndMs = nowMs + SHORTAGE_MEMORY_MS;
       }
     }
-    longPath.addReading(
-        newCount,
-        undrainedCount,
-        overloadLatency.getTargetMs(nowMs),
-        isLimiting && hasShortage(nowMs),
-        nowMs);
     if (undrainedCount <= 0) {
       history.clear();
     }
     if (newCount > 0 || undrainedCount <= 0) {
-      history.add(new Progress(nowMs, drainedCount, currentCapacity));
+      history.add(new Progress(nowMs, drainedCount, peakLatencyMs, currentCapacity));
       peakLatencyMs = latencyMs;
     }
-    if (!isStanding && !hasShortage(nowMs)) {
+    // Waiting batches are a queue too, and would all enter at once.
+    if (!isStanding && !hasShortage(nowMs) && !hasWaitingBatch) {
       rate = Double.POSITIVE_INFINITY;
     }
   }
 
   /** Only a standing queue proves a shortage, so refusals cannot prolong their own cause. */
-  void recordShortage(long nowMs) {
-    if (isStanding) {
+  void recordShortage(boolean isFirst, long nowMs) {
+    if (isStanding || (isFirst && !hasShortage(nowMs))) {
       shortageEndMs = nowMs + SHORTAGE_MEMORY_MS;
     }
   }
 
   boolean hasShortage(long nowMs) {
     return nowMs < shortageEndMs;
+  }
+
+  /** Returns whether committed messages have had no score for so long that they are late. */
+  boolean isStalled() {
+    return isStalled;
   }
 
   boolean isQueueStanding() {
@@ -127,22 +129,11 @@ final class DrainMeter {
     return fleetCapacity;
   }
 
-  double getOverloadLatencyMs(long nowMs) {
-    return overloadLatency.getTargetMs(nowMs);
-  }
-
-  double getLongPathLatencyMs() {
-    return longPath.getRequiredLatencyMs();
-  }
-
-  long getSaturationLatencyMs() {
-    return queue.getSaturationLatencyMs();
-  }
-
-  private void measureRate(double undrainedCount, long nowMs) {
+  private void measureRate(double undrainedCount, boolean isOverloaded, long nowMs) {
     if (!history.isEmpty() && nowMs - history.getLast().timeMs() > PERIOD_MS && isStanding) {
       // Stalls that follow each other are the commits of a slow disk.
-      if (nowMs - stallEndMs > SHORTAGE_MEMORY_MS && !hasShortage(nowMs)) {
+      if (nowMs - stallEndMs > SHORTAGE_MEMORY_MS
+          && !(hasShortage(nowMs) && Double.isFinite(rate))) {
         history.clear();
       }
       stallEndMs = nowMs;
@@ -150,12 +141,26 @@ final class DrainMeter {
     if (history.isEmpty()) {
       return;
     }
-    Progress longStart = findStart(LONG_PERIOD_MS, nowMs);
+    Progress longStart = findStart(Math.max(LONG_PERIOD_MS, peakLatencyMs), nowMs);
     history.removeIf(progress -> progress.timeMs() < longStart.timeMs());
-    Progress start = findStart(Math.max(PERIOD_MS, MIN_GAP_COUNT * findLongestGapMs()), nowMs);
+    long gapMs = findLongestGapMs(isOverloaded ? Long.MIN_VALUE : queueStartMs);
+    Progress start = findStart(Math.max(PERIOD_MS, MIN_GAP_COUNT * gapMs), nowMs);
     double measuredRate = computeRate(start, nowMs);
+    // After refusals, few scores may only mean that little was admitted. The latency then is flat.
+    boolean isRising =
+        history.stream()
+            .allMatch(
+                old ->
+                    old.timeMs() > start.timeMs() || RISE_RATIO * old.latencyMs() < peakLatencyMs);
     if (hasShortage(nowMs) && longStart.timeMs() >= queueStartMs) {
       measuredRate = Math.min(measuredRate, computeRate(longStart, nowMs));
+    }
+    if (hasShortage(nowMs) && Double.isFinite(rate) && !isRising) {
+      double floorRate =
+          isOverloaded && !target.isMeasured()
+              ? rate
+              : Math.min(rate, computeRate(longStart, nowMs));
+      measuredRate = Math.max(measuredRate, floorRate);
     }
     // A rate that would drain everything soon limits nothing, and may be just the demand.
     boolean isLimit =
@@ -168,11 +173,11 @@ final class DrainMeter {
     }
   }
 
-  private long findLongestGapMs() {
+  private long findLongestGapMs(long startMs) {
     long gapMs = 0;
     long previousMs = history.getFirst().timeMs();
     for (Progress progress : history) {
-      gapMs = previousMs < queueStartMs ? 0 : Math.max(gapMs, progress.timeMs() - previousMs);
+      gapMs = previousMs < startMs ? 0 : Math.max(gapMs, progress.timeMs() - previousMs);
       previousMs = progress.timeMs();
     }
     return gapMs;

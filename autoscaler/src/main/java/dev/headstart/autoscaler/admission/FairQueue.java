@@ -16,13 +16,13 @@ import java.util.concurrent.CompletableFuture;
  *   <li>The measured drain rate leaves no room. That may be a failover, or the start of a slowdown.
  *       Waiting here is no slower than waiting in the log, and keeps the option to refuse.
  *   <li>The room would not suffice if every gate admitted as much at this instant, as when
- *       producers flush on one clock tick. The gates then decide in turn, each after the notices of
- *       the previous one have arrived.
+ *       producers flush on one clock tick. The gate then announces a claim, and decides once the
+ *       others' claims and admissions have arrived. Those with a lower id come first.
  * </ul>
  */
 final class FairQueue {
-  /** Longer than a notice takes, and than the brokers' clocks differ. */
-  private static final long TURN_MS = 30;
+  /** The time for two notices, one after the other. */
+  private static final long CLAIM_MS = 30;
 
   /** Higher ranks yield to other gates, and in an overload do not wait for the drain rate. */
   private static final double MAX_LIGHT_RANK = 0.5;
@@ -31,9 +31,12 @@ final class FairQueue {
   private static final double OVERTAKING_RANK_GAP = 0.25;
 
   /** A batch may overtake the waiting batches of other gates by this much. */
-  private static final long MAX_REORDERING_MS = 100;
+  private static final long MAX_REORDERING_MS = 50;
 
-  private static final long NO_TURN = Long.MAX_VALUE;
+  /** An older notice says nothing about the batches that wait now. */
+  private static final long MAX_NOTICE_AGE_MS = 100;
+
+  private static final long NO_CLAIM = Long.MAX_VALUE;
 
   enum Decision {
     ADMIT,
@@ -46,7 +49,7 @@ final class FairQueue {
     final RankedBatch batch;
     final long arrivalMs;
     final CompletableFuture<Optional<Refusal>> result = new CompletableFuture<>();
-    private long turnMs = NO_TURN;
+    private long claimedMs = NO_CLAIM;
 
     Entry(RankedBatch batch, long arrivalMs) {
       this.batch = batch;
@@ -64,6 +67,7 @@ final class FairQueue {
   private final long maxWaitMs;
   private List<Entry> entries = new ArrayList<>();
   private double waitingCount;
+  private long claimedCount;
 
   /** The lowest rank that waits for the drain rate. */
   private double blockedRank = Double.POSITIVE_INFINITY;
@@ -73,12 +77,11 @@ final class FairQueue {
 
   private long peerWaitMs;
 
-  /** What this gate has admitted out of turn, in the current and the previous {@link #TURN_MS}. */
+  /** What this gate has admitted unclaimed, in the current and the previous {@link #CLAIM_MS}. */
   private double currentCount;
 
   private double previousCount;
   private long periodIndex;
-  private long clusterClockOffsetMs;
 
   /** A failover stops scoring for {@code stallMs}, and producers then catch up for half of that. */
   FairQueue(AdmissionWindow window, GateTable gates, long stallMs) {
@@ -89,6 +92,11 @@ final class FairQueue {
 
   double getWaitingCount() {
     return waitingCount;
+  }
+
+  /** See {@link AdmissionNotice#claimedCount}. */
+  long getClaimedCount() {
+    return claimedCount;
   }
 
   /** See {@link AdmissionNotice#waitMs}. In an overload, the order of arrival does not count. */
@@ -102,20 +110,21 @@ final class FairQueue {
     if (decision == Decision.WAIT) {
       entries.add(entry);
       waitingCount += (double) entry.batch.messageCount();
+      claimedCount += entry.claimedMs == NO_CLAIM ? 0 : entry.batch.messageCount();
     }
     return decision;
   }
 
   /** Judges the waiting batches again, oldest first. */
-  void reviewBatches(Listener listener, long clusterTimeMs, long nowMs) {
-    clusterClockOffsetMs = clusterTimeMs - nowMs;
-    peerWaitMs = gates.findLongestWaitMs(MAX_REORDERING_MS, nowMs);
+  void reviewBatches(Listener listener, long nowMs) {
+    peerWaitMs = gates.findLongestWaitMs(MAX_NOTICE_AGE_MS, nowMs);
     if (entries.isEmpty()) {
       return;
     }
     List<Entry> waiting = entries;
     entries = new ArrayList<>();
     waitingCount = 0;
+    claimedCount = 0;
     blockedRank = Double.POSITIVE_INFINITY;
     for (Entry entry : waiting) {
       Decision decision = offerBatch(entry, nowMs);
@@ -130,13 +139,13 @@ final class FairQueue {
     double rank = entry.batch.rank();
     long waitedMs = nowMs - entry.arrivalMs;
     double fleetRoom = window.getFleetRoom(count, rank, waitedMs, nowMs);
-    if (fleetRoom < (Double.isFinite(blockedRank) && mayOvertake(rank) ? 0 : waitingCount)) {
-      return Decision.REFUSE;
-    }
     double drainRoom = window.getDrainRoom(count, rank, waitedMs, nowMs);
     boolean isOverloaded = window.isOverloaded();
     if (drainRoom < 0 && (waitedMs >= maxWaitMs || (isOverloaded && rank > MAX_LIGHT_RANK))) {
       window.recordDrainRefusal(nowMs);
+      return Decision.REFUSE;
+    }
+    if (fleetRoom < (Double.isFinite(blockedRank) && mayOvertake(rank) ? 0 : waitingCount)) {
       return Decision.REFUSE;
     }
     // Until refusals are certain, a new batch must not take the room that an older one waits for.
@@ -144,20 +153,18 @@ final class FairQueue {
     if (drainRoom < 0 || (!isOverloaded && (isBehindPeer || !mayOvertake(rank)))) {
       blockedArrivalMs = Double.isFinite(blockedRank) ? blockedArrivalMs : entry.arrivalMs;
       blockedRank = Math.min(blockedRank, rank);
-      entry.turnMs = NO_TURN;
+      entry.claimedMs = NO_CLAIM;
       return Decision.WAIT;
     }
-    return nowMs >= entry.turnMs
-        ? Decision.ADMIT
-        : admitOutOfTurn(entry, Math.min(fleetRoom, drainRoom), nowMs);
+    return claimRoom(entry, Math.min(fleetRoom, drainRoom), nowMs);
   }
 
   private boolean mayOvertake(double rank) {
     return rank <= blockedRank - OVERTAKING_RANK_GAP;
   }
 
-  private Decision admitOutOfTurn(Entry entry, double room, long nowMs) {
-    long index = Math.floorDiv(nowMs, TURN_MS);
+  private Decision claimRoom(Entry entry, double room, long nowMs) {
+    long index = Math.floorDiv(nowMs, CLAIM_MS);
     if (index != periodIndex) {
       previousCount = index == periodIndex + 1 ? currentCount : 0;
       currentCount = 0;
@@ -169,11 +176,10 @@ final class FairQueue {
       currentCount += count;
       return Decision.ADMIT;
     }
-    if (entry.turnMs == NO_TURN) {
-      // The first turn that is far enough for the notices of this instant to arrive.
-      long ownStartMs = (gates.getOwnIndex() - 1) * TURN_MS - clusterClockOffsetMs;
-      entry.turnMs = nowMs + TURN_MS + Math.floorMod(ownStartMs - nowMs, gateCount * TURN_MS);
-    }
-    return Decision.WAIT;
+    entry.claimedMs = Math.min(entry.claimedMs, nowMs);
+    return nowMs - entry.claimedMs >= CLAIM_MS
+            && gates.sumPrecedingClaims(MAX_NOTICE_AGE_MS, nowMs) <= room
+        ? Decision.ADMIT
+        : Decision.WAIT;
   }
 }

@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
@@ -45,9 +44,8 @@ final class GateTable {
   }
 
   private final String brokerId;
-  private final NavigableMap<String, ReceivedReport> reports = new TreeMap<>();
+  private final Map<String, ReceivedReport> reports = new TreeMap<>();
   private final Map<String, Peer> peers = new HashMap<>();
-  private int ownIndex;
 
   GateTable(String brokerId) {
     this.brokerId = brokerId;
@@ -97,17 +95,11 @@ final class GateTable {
     if (report.getBrokerId().equals(brokerId)) {
       reports.values().removeIf(received -> nowMs - received.receivedMs() > STALE_AFTER_MS);
     }
-    ownIndex = reports.headMap(brokerId).size();
   }
 
   /** Returns the number of gates that are reporting, this one included. */
   int getGateCount() {
     return reports.size() + (reports.containsKey(brokerId) ? 0 : 1);
-  }
-
-  /** Returns this gate's position among them, on which they agree. */
-  int getOwnIndex() {
-    return ownIndex;
   }
 
   List<AdmissionReport> listReports() {
@@ -131,6 +123,17 @@ final class GateTable {
       }
     }
     return waitMs;
+  }
+
+  /** Returns what the peers with a lower id have claimed within the last {@code maxAgeMs}. */
+  long sumPrecedingClaims(long maxAgeMs, long nowMs) {
+    long count = 0;
+    for (Peer peer : peers.values()) {
+      if (peer.notice.brokerId().compareTo(brokerId) < 0 && nowMs - peer.receivedMs <= maxAgeMs) {
+        count += peer.notice.claimedCount();
+      }
+    }
+    return count;
   }
 
   /** Returns the sum over the latest reports of {@code count} per second. */

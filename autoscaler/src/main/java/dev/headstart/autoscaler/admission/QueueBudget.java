@@ -21,6 +21,9 @@ final class QueueBudget {
   /** A shorter queue would leave workers idle. */
   private static final double MIN_BUDGET_OF_DEADLINE = 0.4;
 
+  /** Further brokers add no measurable reordering. See journal/admission-window.md. */
+  private static final int MAX_REORDERED_TASKS = 5;
+
   private static final int MAX_OVERHEAD_SAMPLES = 30;
   private static final int INTERVALS_PER_OVERHEAD_SAMPLE = 4;
 
@@ -68,6 +71,11 @@ final class QueueBudget {
     }
   }
 
+  /** Ends an interval whose readings say nothing about the overhead. */
+  void skipReadings() {
+    waitsMs.clear();
+  }
+
   /** Returns the time from admission to a committed score that the deadline allows. */
   long getMaxLatencyMs() {
     return Math.round((1 - CLIENT_SHARE_OF_DEADLINE) * deadlineMs);
@@ -76,7 +84,7 @@ final class QueueBudget {
   /** Returns the limit on the whole backlog, as time at the fleet's capacity. */
   long getMaxBacklogMs() {
     // Once the fleet is saturated, a task also waits on its worker for one of each other broker.
-    long reorderingMs = (long) peerCount * TaskProtocol.TASK_DURATION_MS;
+    int reorderingMs = Math.min(peerCount, MAX_REORDERED_TASKS) * TaskProtocol.TASK_DURATION_MS;
     double budgetMs = getMaxLatencyMs() - overheadMs - reorderingMs;
     return Math.round(Math.max(budgetMs, MIN_BUDGET_OF_DEADLINE * deadlineMs));
   }

@@ -14,7 +14,7 @@ final class QueueDetector {
   /** Smaller differences of the latency are noise. */
   private static final double MARGIN_OF_DEADLINE = 0.125;
 
-  private static final double HIGH_LATENCY_OF_DEADLINE = 0.625;
+  private static final double HIGH_LATENCY_OF_DEADLINE = 0.45;
 
   private static final int RISE_SECONDS = 2;
   private static final int PATH_LATENCY_SECONDS = 8;
@@ -63,18 +63,15 @@ final class QueueDetector {
     path.addSample(latencyMs, !isLimiting, nowMs);
   }
 
-  boolean isStanding(long latencyMs) {
+  boolean isStanding(long latencyMs, double overloadPathMs) {
     return latencyMs > recent.valueMs + marginMs
-        || latencyMs > Math.max(highLatencyMs, path.valueMs + marginMs)
-        || latencyMs > maxLatencyMs;
+        || latencyMs
+            > Math.max(
+                (double) Math.min(path.valueMs + marginMs, maxLatencyMs),
+                overloadPathMs + marginMs);
   }
 
   boolean isHigh(double latencyMs) {
     return latencyMs > highLatencyMs;
-  }
-
-  /** Returns a latency at which a queue is certain to stand. */
-  long getSaturationLatencyMs() {
-    return path.valueMs + 2 * marginMs;
   }
 }

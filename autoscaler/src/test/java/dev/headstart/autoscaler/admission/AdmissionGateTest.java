@@ -31,7 +31,7 @@ class AdmissionGateTest {
         backlogCount == 0 ? Map.of() : Map.of(0, backlogCount), 0, 0, 0, 0, false);
   }
 
-  /** Returns the reason for refusing a batch, after any wait for the gate's turn. */
+  /** Returns the reason for refusing a batch, after any wait for the other gates' claims. */
   private Optional<Refusal.Reason> offerBatch(int messageCount, long nowMs) {
     CompletableFuture<Optional<Refusal>> result =
         gate.admitBatch(Map.of("m1", messageCount), nowMs);

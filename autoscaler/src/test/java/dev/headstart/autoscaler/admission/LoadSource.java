@@ -41,6 +41,11 @@ final class LoadSource {
     return this;
   }
 
+  LoadSource toFirstGates(int gateCount) {
+    gateByBatch = index -> index % gateCount;
+    return this;
+  }
+
   LoadSource withBatchSize(int size) {
     return withBatchSizes(index -> size);
   }

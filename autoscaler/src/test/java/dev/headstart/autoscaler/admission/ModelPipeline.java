@@ -43,6 +43,9 @@ final class ModelPipeline {
   /** The workers' true rate, as a share of the configured one. */
   double workerSpeed = 1;
 
+  /** One sync covers all that arrived during the previous one, and scores wait for its end. */
+  boolean syncsInGroups;
+
   long saveLatencyMs = 10;
   long scoringLatencyMs = 50;
   boolean isOutputBlocked;
@@ -51,6 +54,7 @@ final class ModelPipeline {
   private final Deque<Step> committing = new ArrayDeque<>();
   private final Deque<Batch> queued = new ArrayDeque<>();
   private final Deque<Step> scoring = new ArrayDeque<>();
+  private int syncBatchCount;
   private long committedCount;
   private long scoredCount;
   private double workerBusyMs;
@@ -101,6 +105,7 @@ final class ModelPipeline {
   }
 
   private void saveBatches(long nowMs) {
+    syncBatchCount = syncBatchCount == 0 && syncsInGroups ? unwritten.size() : syncBatchCount;
     for (double budget = saveRate / 1000; budget > 0 && !unwritten.isEmpty(); ) {
       Batch batch = unwritten.element();
       double count = Math.min(budget, batch.remainingCount);
@@ -108,11 +113,14 @@ final class ModelPipeline {
       batch.remainingCount -= count;
       if (batch.remainingCount <= 0) {
         committing.add(new Step(nowMs + saveLatencyMs, unwritten.remove(), batch.messageCount));
+        syncBatchCount -= syncsInGroups ? 1 : 0;
+        budget = syncsInGroups && syncBatchCount == 0 ? 0 : budget;
       }
     }
     while (nowMs % commitIntervalMs == 0
+        && syncBatchCount == 0
         && !committing.isEmpty()
-        && committing.element().endMs() <= nowMs) {
+        && (syncsInGroups || committing.element().endMs() <= nowMs)) {
       Batch batch = committing.remove().batch();
       batch.savedMs = nowMs;
       batch.remainingCount = batch.messageCount;
@@ -139,6 +147,7 @@ final class ModelPipeline {
       }
     }
     while (nowMs % scoreCommitIntervalMs == 0
+        && syncBatchCount == 0
         && !scoring.isEmpty()
         && scoring.element().endMs() <= nowMs) {
       Step step = scoring.remove();

@@ -126,18 +126,8 @@ class SlowdownTest {
 
   /** A message waits for the running sync and for its own, and then its score does the same. */
   @ParameterizedTest
-  @ValueSource(longs = {300, 500})
+  @ValueSource(longs = {300, 350, 400, 450, 500})
   void keepsTheThroughputWhileEverySyncIsSlowWhateverItsSize(long syncMs) {
-    assertThroughputWithSlowSyncs(syncMs);
-  }
-
-  @Test
-  @ExpectedToFail(value = "journal/admission-window.md", withExceptions = AssertionError.class)
-  void keepsTheThroughputWhileSlowSyncsTakeNearlyTheTargetLatency() {
-    assertThroughputWithSlowSyncs(400);
-  }
-
-  private void assertThroughputWithSlowSyncs(long syncMs) {
     cluster = new ModelCluster(3, 1000);
     offerLoad(30, 2);
     cluster.pipeline.commitIntervalMs = syncMs;
@@ -268,6 +258,27 @@ class SlowdownTest {
     offerLoad(5, 0);
     assertThat(source.admittedCount).isZero();
     assertThat(source.reasons).containsExactly(Refusal.Reason.CAPACITY);
+  }
+
+  /** A lane without a majority stops the scores, but not the saves. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.001, 0.1})
+  void admitsNothingOnceAStallOfTheScoresOutlastsTheDeadline(double rateShare) {
+    cluster = new ModelCluster(6, 630);
+    source.rate = rateShare * RATE;
+    source.withBatchSize(10);
+    offerLoad(30, 2);
+    cluster.pipeline.workerSpeed = 0;
+    offerLoad(2.5, 2);
+
+    offerLoad(20, 2);
+    assertThat(source.admittedCount).isZero();
+    assertThat(source.resources).containsExactly(Refusal.Resource.BROKERS);
+
+    cluster.pipeline.workerSpeed = 1;
+    offerLoad(1, 2);
+    offerLoad(30, 2);
+    assertThat(source.refusedCount + source.lateCount).isZero();
   }
 
   @ParameterizedTest

@@ -21,6 +21,7 @@ class AdmittedLatencyTest {
     "40, 3, 1000",
     "1, 6, 1000",
     "5, 6, 1000",
+    "40, 12, 1000",
     "5, 3, 700"
   })
   void scoresAdmittedMessagesOnTimeWhileRefusing(
