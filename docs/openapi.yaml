@@ -1288,6 +1288,20 @@ components:
             reserve_released: {type: boolean}
             reserve_complete: {type: boolean}
             ceiling_reachable: {type: boolean}
+            zones:
+              type: array
+              description: Absent if no agent has a zone.
+              items:
+                type: object
+                required: [agents, slots, hot, starting, warm, reserve_capacity]
+                properties:
+                  zone: {type: string, description: Absent for the agents that have none.}
+                  agents: {type: integer}
+                  slots: {type: integer}
+                  hot: {type: integer}
+                  starting: {type: integer}
+                  warm: {type: integer}
+                  reserve_capacity: {type: number}
             cold_starts: {type: integer}
             resumes: {type: integer}
             failed_workers: {type: integer}

@@ -1,6 +1,11 @@
-# Add these sections to the file of every broker, the agent and the workers' machine image.
+# Add these sections to the file of every broker, every agent and the workers' machine image.
+node:
+  # The availability zone of this broker's or agent's machine. Workers get their agent's.
+  zone: eu-west-1a
+
 agent:
-  id: ec2
+  # Each zone has its own agent: ec2-a, ec2-b and ec2-c.
+  id: ec2-a
   slots: 1000
 
 # The delays and prices are assumptions: measure yours. EC2 bills at least 60 s for each start.

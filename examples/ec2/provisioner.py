@@ -35,6 +35,7 @@ set -eu
 launch_index=$(cloud-init query ds.meta_data.ami_launch_index)
 set -- {instance_ids}
 shift "$launch_index"
+{zone_command}
 systemctl enable --now --no-block "headstart-worker@$1"
 """
 
@@ -99,17 +100,30 @@ def launch_machines(ec2: Any, instance_ids: list[str], template_name: str) -> No
         raise
 
 
+def get_zone() -> str:
+    """Returns the agent's node.zone, or an empty string."""
+    zone = os.environ.get("HEADSTART_ZONE", "")
+    if not re.fullmatch(r"[A-Za-z0-9._-]*", zone):
+        sys.exit(f"HEADSTART_ZONE must be an availability zone, found {zone!r}")
+    return zone
+
+
 def launch_group(ec2: Any, instance_ids: list[str], template_name: str) -> None:
     """Repeating this request launches nothing more, because its token derives from the ids."""
     tags = [{"Key": TAG_PREFIX + name, "Value": str(index)} for index, name in enumerate(instance_ids)]
     words = " ".join(instance_ids)
+    zone = get_zone()
+    # EC2 refuses the request if the template's subnet is in another zone.
+    placement = {"Placement": {"AvailabilityZone": zone}} if zone else {}
+    zone_command = f"echo ZONE={zone} > /etc/headstart/zone.env" if zone else ""
     ec2.run_instances(
         ClientToken=hashlib.sha256(words.encode()).hexdigest(),
-        LaunchTemplate={"LaunchTemplateName": template_name},
+        LaunchTemplate={"LaunchTemplateName": f"{template_name}-{zone}" if zone else template_name},
         MinCount=len(instance_ids),
         MaxCount=len(instance_ids),
-        UserData=USER_DATA.format(instance_ids=words),
+        UserData=USER_DATA.format(instance_ids=words, zone_command=zone_command),
         TagSpecifications=[{"ResourceType": "instance", "Tags": tags}],
+        **placement,
     )
 
 
@@ -173,7 +187,7 @@ def parse_instance_id(text: str) -> str:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--region", required=True)
-    parser.add_argument("--launch-template", default="headstart-worker")
+    parser.add_argument("--launch-template", default="headstart-worker", help="with node.zone, its name ends in -ZONE")
     parser.add_argument("--endpoint-url", help="a VPC endpoint or a mock")
     parser.add_argument("verb", choices=["launch", "suspend", "resume", "terminate", "list"])
     parser.add_argument("instance_ids", nargs="*", type=parse_instance_id)

@@ -2,9 +2,15 @@
 image: ""
 imagePullSecrets: []
 clusterDomain: cluster.local
+# Spreads brokers and agents over the nodes' zones, and sets node.zone. "required" keeps a pod pending
+# rather than place it unevenly, and "ignored" turns zones off. See "Zones" in docs/kubernetes.md.
+zones: preferred
 
 # Any settings of docs/configuration.md. The chart sets cluster.brokers.
 config:
+  cluster:
+    # 5 outlasts the loss of any two brokers, and needs a brokers.count of at least 5.
+    replicas: 3
   autoscaler:
     max_workers: 1000
   warm_pool:

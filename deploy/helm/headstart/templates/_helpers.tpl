@@ -6,6 +6,13 @@
 {{- $namespace -}}
 {{- end -}}
 
+{{- define "headstart.usesZones" -}}
+{{- if not (has .Values.zones (list "preferred" "required" "ignored")) -}}
+{{- fail (printf "zones must be preferred, required or ignored, found %v" .Values.zones) -}}
+{{- end -}}
+{{- if ne .Values.zones "ignored" }}true{{ end -}}
+{{- end -}}
+
 {{/* The templates below take (list $ COMPONENT), where COMPONENT is broker, agent or worker. */}}
 {{- define "headstart.labels" -}}
 {{- dict "app.kubernetes.io/name" "headstart" "app.kubernetes.io/instance" (first .).Release.Name "app.kubernetes.io/component" (last .) | toJson -}}
@@ -20,6 +27,14 @@ imagePullSecrets: {{ toJson $root.Values.imagePullSecrets }}
 nodeSelector: {{ toJson $values.nodeSelector }}
 tolerations: {{ toJson $values.tolerations }}
 priorityClassName: {{ quote $values.priorityClassName }}
+{{- if and (ne (last .) "worker") (include "headstart.usesZones" $root) }}
+topologySpreadConstraints:
+  - maxSkew: 1
+    topologyKey: topology.kubernetes.io/zone
+    labelSelector: {matchLabels: {{ include "headstart.labels" . }}}
+    # A node without a zone label can satisfy only ScheduleAnyway.
+    whenUnsatisfiable: {{ if eq $root.Values.zones "required" }}DoNotSchedule{{ else }}ScheduleAnyway{{ end }}
+{{- end }}
 securityContext:
   runAsNonRoot: true
   runAsUser: 10001
@@ -57,6 +72,11 @@ env:
   {{- if eq (last .) "broker" }}
   - {name: POD_INDEX, valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}}
   {{- end }}
+  {{- if include "headstart.usesZones" $root }}
+  # Kubernetes copies the node's zone to one of these two labels, the second before 1.35.
+  - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
+  - {name: ALPHA_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.k8s.io/zone']"}}}
+  {{- end }}
   # A restarted broker has a new address, and the JVM would cache the old one for 30 s.
   - name: HEADSTART_JAVA_OPTS
     value: {{ printf "-Dsun.net.inetaddr.ttl=1 -Dsun.net.inetaddr.negative.ttl=1 %s" ($values.javaOptions | default "") | quote }}
@@ -74,6 +94,9 @@ args:
   - {{ last . }}
   - --config=/etc/headstart/config/headstart.yaml
   - --set=security.credentials_directory=/etc/headstart/credentials
+  {{- if include "headstart.usesZones" $root }}
+  - --set=node.zone=$(ZONE)$(ALPHA_ZONE)
+  {{- end }}
 {{- end -}}
 
 {{/* Takes a "storage" value. */}}
@@ -88,6 +111,10 @@ spec:
 {{- end -}}
 
 {{- define "headstart.config" -}}
+{{- $replicaCount := int ((.Values.config.cluster | default dict).replicas | default 3) -}}
+{{- if lt (int .Values.brokers.count) $replicaCount -}}
+{{- fail (printf "brokers.count is %d, and must be at least config.cluster.replicas, which is %d" (int .Values.brokers.count) $replicaCount) -}}
+{{- end -}}
 {{- $brokers := list -}}
 {{- range $id := until (int .Values.brokers.count) -}}
 {{- $host := printf "%s-broker-%d.%s-broker.%s.svc.%s" $.Release.Name $id $.Release.Name $.Release.Namespace $.Values.clusterDomain -}}

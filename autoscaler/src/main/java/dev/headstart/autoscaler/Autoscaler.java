@@ -19,6 +19,7 @@ import dev.headstart.autoscaler.pool.PoolPlanner;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolTarget;
 import dev.headstart.autoscaler.pool.ReserveHolds;
+import dev.headstart.autoscaler.pool.ZonePlanner;
 import dev.headstart.autoscaler.signal.TopicTable;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
@@ -54,6 +55,7 @@ public final class Autoscaler {
   private final ReserveHolds holds;
   private final CapacityPolicy policy;
   private final PoolPlanner planner;
+  private final ZonePlanner zones;
   private final @Nullable FunctionPolicy functions;
   private DelayEstimator delays;
   private TrafficHistory history = new TrafficHistory();
@@ -88,6 +90,7 @@ public final class Autoscaler {
     holds = new ReserveHolds(config.idleTimeout().toMillis());
     policy = new CapacityPolicy(headstart, holds);
     planner = new PoolPlanner(headstart);
+    zones = new ZonePlanner(config);
     functions = headstart.functions().isEnabled() ? new FunctionPolicy(headstart) : null;
   }
 
@@ -163,9 +166,18 @@ public final class Autoscaler {
             ? null
             : functions.decide(
                 policyInputs, poolTarget, policy.getPeakRate(), holds.isReserveNeeded(), nowMs);
-    PoolTarget target = functionDecision == null ? poolTarget : functionDecision.machineTarget();
+    PoolTarget target =
+        zones.extendTarget(
+            functionDecision == null ? poolTarget : functionDecision.machineTarget(),
+            holds.isReserveNeeded()
+                ? FleetSizing.getPeakCapacity(headstart.autoscaler(), policy.getPeakRate())
+                : 0,
+            observation.zones(),
+            fleet,
+            nowMs);
     PoolPlan plan =
         planner.planActions(target.raiseLevels(pending.overdueCapacity()), fleet, nowMs);
+    zones.planMoves(target, fleet, plan, nowMs);
     for (WarmTier tier : delays.listTiersToProbe()) {
       // Each worker of a hanging tier must either score or time out and be replaced.
       int count = learned.isHanging(tier) ? Integer.MAX_VALUE : 1;

@@ -5,9 +5,12 @@ import dev.headstart.autoscaler.plan.BurstLimits;
 import dev.headstart.autoscaler.plan.CapacityPlanner;
 import dev.headstart.autoscaler.plan.Supply;
 import dev.headstart.autoscaler.plan.SuspensionSpare;
+import dev.headstart.autoscaler.pool.ZoneLayout;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.Rate;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -82,6 +85,24 @@ public record FleetSizing(
     return ceiling * (1 + config.reserveHeadroom());
   }
 
+  /**
+   * Returns the capacity that leaves {@code capacity} without one of {@code simulation.zone_count}
+   * zones.
+   */
+  public static double addZoneCover(HeadstartConfig headstart, double capacity) {
+    AutoscalerConfig config = headstart.autoscaler();
+    int zoneCount = headstart.simulation().zoneCount();
+    if (zoneCount == 1 || config.zoneCover() == AutoscalerConfig.ZoneCover.NONE) {
+      return capacity;
+    }
+    ZoneLayout layout =
+        ZoneLayout.compute(
+            Collections.nCopies(zoneCount, config.maxWorkers()),
+            countWorkers(config, capacity),
+            config.maxWorkers());
+    return Math.max(capacity, layout.totalCount() * config.workerRate().perSecond());
+  }
+
   private static int countWorkers(AutoscalerConfig config, double capacity) {
     return Math.max(
         config.minWorkers(), (int) Math.ceil(capacity / config.workerRate().perSecond() - 1e-6));
@@ -94,8 +115,21 @@ public record FleetSizing(
       double poolReserve,
       FunctionSizing functions) {
     double[] levels = Arrays.stream(poolLevels).map(functions::reduceLevel).toArray();
-    double reserve = functions.reduceLevel(poolReserve);
+    double machineReserve = functions.reduceLevel(poolReserve);
     AutoscalerConfig config = headstart.autoscaler();
+    double ceiling = headstart.admission().ceiling().perSecond();
+    double peakCapacity =
+        Math.min(
+            machineReserve,
+            getPeakCapacity(config, config.maxPeak().map(Rate::perSecond).orElse(ceiling)));
+    double reserve = Math.max(machineReserve, addZoneCover(headstart, peakCapacity));
+    if (config.zoneCover() == AutoscalerConfig.ZoneCover.HOT) {
+      Arrays.setAll(
+          levels,
+          level ->
+              Math.max(
+                  levels[level], addZoneCover(headstart, Math.min(peakCapacity, levels[level]))));
+    }
     int remainingCount =
         Math.min(config.maxWorkers(), countWorkers(config, Math.max(reserve, levels[0])));
     int[] counts = new int[levels.length];
@@ -107,6 +141,10 @@ public record FleetSizing(
       assignedCount += counts[level];
       remainingCount -= counts[level];
     }
+    int zoneCoverCount =
+        Math.min(
+            remainingCount, countWorkers(config, reserve) - countWorkers(config, machineReserve));
+    int expectedCount = assignedCount + remainingCount;
     remainingCount = Math.min(remainingCount, config.maxWarmWorkers() - assignedCount + counts[0]);
     for (int level = levels.length - 1; level > 0; level--) {
       int freeCount = headstart.listWarmTiers().get(level - 1).maxWorkers() - counts[level];
@@ -114,6 +152,8 @@ public record FleetSizing(
       counts[level] += addedCount;
       remainingCount -= addedCount;
     }
+    // The cover for a zone stays hot if no tier has room for it.
+    counts[0] += Math.max(0, Math.min(zoneCoverCount, expectedCount - Arrays.stream(counts).sum()));
     return counts;
   }
 

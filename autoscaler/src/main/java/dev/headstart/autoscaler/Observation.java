@@ -4,6 +4,7 @@ import dev.headstart.autoscaler.feedback.BacklogReading;
 import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.autoscaler.function.FunctionReading;
 import dev.headstart.autoscaler.pool.PoolWorker;
+import dev.headstart.autoscaler.pool.ZoneSlots;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.core.config.SignalsConfig;
 import dev.headstart.core.message.MatchEvent;
@@ -20,6 +21,7 @@ import java.util.List;
  * @param capacityRefusedCount messages refused for {@code capacity} since the previous decision
  * @param maxWaitMs longest predicted wait for a worker at which the admission gates admit a batch
  * @param wallClockMs Unix time, used only for the times in {@code settings}
+ * @param zones the zones that have a usable agent; empty if no agent has a zone
  */
 public record Observation(
     List<TrafficDigest> digests,
@@ -32,8 +34,9 @@ public record Observation(
     long maxWaitMs,
     RuntimeSettings settings,
     long wallClockMs,
-    FunctionReading functions) {
-  /** Creates an observation of a cluster without functions. */
+    FunctionReading functions,
+    List<ZoneSlots> zones) {
+  /** Creates an observation of a cluster without functions or zones. */
   public Observation(
       List<TrafficDigest> digests,
       List<MatchEvent> events,
@@ -56,7 +59,8 @@ public record Observation(
         maxWaitMs,
         settings,
         wallClockMs,
-        FunctionReading.NONE);
+        FunctionReading.NONE,
+        List.of());
   }
 
   Observation removeIgnoredEvents(SignalsConfig config) {
@@ -71,6 +75,7 @@ public record Observation(
         maxWaitMs,
         settings,
         wallClockMs,
-        functions);
+        functions,
+        zones);
   }
 }

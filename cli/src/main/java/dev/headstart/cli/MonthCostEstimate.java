@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
 final class MonthCostEstimate {
   static final int HOURS_PER_MONTH = 730;
 
+  private static final int DEFAULT_TRAFFIC_ZONE_COUNT = 3;
   private static final double SECONDS_PER_HOUR = 3600;
 
   /** The controller launches the reserve this long before a fixture. */
@@ -39,8 +40,8 @@ final class MonthCostEstimate {
       names = "--zones",
       paramLabel = "N",
       description =
-          "The zones over which brokers, workers and clients are spread (default: ${DEFAULT-VALUE}).")
-  int zoneCount = 3;
+          "The zones over which brokers, workers and clients are spread, one of which may be lost. Without it, the fleet covers no zone's loss, and traffic is priced for 3.")
+  @Nullable Integer zoneCountOption;
 
   @Option(
       names = "--zone-traffic-price",
@@ -101,15 +102,23 @@ final class MonthCostEstimate {
     return formatRows(rows, config, inputs, (double) nightCount * peakFleet.totals().offered());
   }
 
+  /** Returns {@code config} with the zones of {@code --zones}. */
+  HeadstartConfig applyZones(HeadstartConfig config) {
+    if (zoneCountOption != null && (zoneCountOption < 1 || zoneCountOption > 20)) {
+      throw new InvalidInputException("--zones must be between 1 and 20, found " + zoneCountOption);
+    }
+    return zoneCountOption == null
+        ? config
+        : config.with("simulation.zone_count", zoneCountOption.toString());
+  }
+
   void checkOptions(Duration nightDuration) {
     long maxCount = Duration.ofHours(HOURS_PER_MONTH).dividedBy(nightDuration);
     if (nightCount < 1 || nightCount > maxCount) {
       throw new InvalidInputException(
           "--nights must be between 1 and " + maxCount + ", found " + nightCount);
     }
-    if (zoneCount < 1) {
-      throw new InvalidInputException("--zones must be at least 1, found " + zoneCount);
-    }
+
     PlanCommand.checkPrice("--zone-traffic-price", zoneTrafficPrice);
   }
 
@@ -135,6 +144,10 @@ final class MonthCostEstimate {
 
   private String formatRows(
       List<Row> rows, HeadstartConfig config, Inputs inputs, double messageCount) {
+    int zoneCount =
+        zoneCountOption == null && config.simulation().zoneCount() == 1
+            ? DEFAULT_TRAFFIC_ZONE_COUNT
+            : config.simulation().zoneCount();
     double brokerCost = config.prices().brokerCores() * HOURS_PER_MONTH * inputs.coreHourPrice();
     // With three zones, each replica has its own. Other traffic stays in its zone only by chance.
     double crossingBytes =

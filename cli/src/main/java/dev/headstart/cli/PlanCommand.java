@@ -98,7 +98,8 @@ final class PlanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    HeadstartConfig config = configOptions.loadConfig();
+
+    HeadstartConfig config = month.applyZones(configOptions.loadConfig());
     Rate ceiling = config.admission().ceiling();
     Rate baseline =
         baselineOption == null
@@ -189,6 +190,7 @@ final class PlanCommand implements Callable<Integer> {
         Math.min(fleet.peakWorkers(), autoscaler.maxWorkers()),
         Math.max(0, reservedCount - fleet.peakWorkers()),
         fleet.peakCores());
+    printZones(config, fleet, reservedCount);
     if (config.functions().isEnabled()) {
       getOutput()
           .printf(
@@ -206,6 +208,32 @@ final class PlanCommand implements Callable<Integer> {
             "Billed cores include %.0f broker cores, at %s per core-hour.%n",
             config.prices().brokerCores(),
             coreHourPrice);
+  }
+
+  private void printZones(HeadstartConfig config, FleetSizing fleet, int reservedCount) {
+    int zoneCount = config.simulation().zoneCount();
+    if (zoneCount == 1) {
+      return;
+    }
+    int zoneWorkerCount = (reservedCount + zoneCount - 1) / zoneCount;
+    int survivorCount = reservedCount - zoneWorkerCount;
+    double survivingCapacity =
+        survivorCount * config.autoscaler().workerRate().perSecond()
+            + fleet.functions().reliedCapacity();
+    getOutput()
+        .printf(
+            "Each of %d zones needs %d slots. After the loss of one, %d workers remain%s.%n",
+            zoneCount,
+            zoneWorkerCount,
+            survivorCount,
+            survivingCapacity
+                    >= config
+                        .autoscaler()
+                        .maxPeak()
+                        .orElse(config.admission().ceiling())
+                        .perSecond()
+                ? ""
+                : ", which CANNOT score the peak: see autoscaler.max_workers and autoscaler.zone_cover");
   }
 
   private void printState(String state, int hotCount, int warmCount, double billedCores) {

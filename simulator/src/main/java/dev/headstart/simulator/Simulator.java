@@ -106,6 +106,9 @@ public final class Simulator {
     if (config.functions().isEnabled()) {
       assumptions.put("functions", config.functions().describeTier());
     }
+    if (config.simulation().zoneCount() > 1) {
+      assumptions.put("zones", config.simulation().zoneCount());
+    }
     assumptions.put("text_cost_share", machines.textCostShare());
     assumptions.put("resume_failure_share", config.simulation().resumeFailureShare());
     assumptions.put("failover_stall_s", config.simulation().failoverStall().toMillis() / 1000.0);

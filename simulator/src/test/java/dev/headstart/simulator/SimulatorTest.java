@@ -12,6 +12,7 @@ import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.generator.Scenario;
 import dev.headstart.workload.report.Report;
 import dev.headstart.workload.report.TimelineRow;
+import dev.headstart.workload.trace.GroundTruth;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -112,6 +114,32 @@ class SimulatorTest {
             .toList();
 
     assertThat(longestWaitsMs.get(1) - longestWaitsMs.get(0)).isCloseTo(600, within(60L));
+  }
+
+  @Test
+  void burstsInQuickSuccessionAddAtMostTwoFailoversToOneBacklog() throws IOException {
+    Path file = directory.resolve("many.jsonl");
+    try (TraceWriter writer = TraceWriter.create(file)) {
+      for (int timeMs = 0; timeMs < 120_000; timeMs += 50) {
+        writer.writeLine(new MessageLine(timeMs, "m1", "", "", 20_000));
+      }
+    }
+    List<GroundTruth.Burst> bursts =
+        LongStream.range(0, 80)
+            .map(index -> 30_000 + 500 * index)
+            .mapToObj(
+                onsetMs ->
+                    new GroundTruth.Burst(
+                        "m1", "event", 0, onsetMs, onsetMs + 10_000, 400_000, 0.5))
+            .toList();
+    new GroundTruth(GroundTruth.VERSION, "many", 1, "tuning", bursts, List.of()).writeBeside(file);
+
+    Report report =
+        Simulator.createReport(
+            Workload.fromFile(file, 1), Trial.ofDefaults(PolicyKind.STATIC, CONFIG));
+
+    assertThat(report.timeline().stream().mapToLong(TimelineRow::p99Ms).max().orElseThrow())
+        .isBetween(1200L, 1700L);
   }
 
   @Test

@@ -3,7 +3,9 @@ package dev.headstart.autoscaler.pool;
 import dev.headstart.core.config.WarmTier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -32,6 +34,7 @@ public final class Fleet {
   private final Pool resuming = new Pool();
   private final int[] warmCounts;
   private final double[] warmCapacities;
+  private boolean hasZones;
 
   /**
    * Creates a view of {@code workers}.
@@ -61,6 +64,7 @@ public final class Fleet {
       double rate = getRate(worker);
       pool.workers.add(worker);
       pool.capacity += rate;
+      hasZones |= !worker.zone().isEmpty();
       if (pool.equals(warm)) {
         int level = getWarmLevel(worker);
         warmCounts[level]++;
@@ -97,6 +101,19 @@ public final class Fleet {
 
   public double getTotalCapacity() {
     return starting.capacity + hot.capacity + warm.capacity + resuming.capacity;
+  }
+
+  boolean hasZones() {
+    return hasZones;
+  }
+
+  /** Returns a new map of the capacity of each zone's workers in any state. */
+  Map<String, Double> sumCapacityByZone() {
+    Map<String, Double> capacities = new HashMap<>();
+    for (Pool pool : List.of(starting, hot, warm, resuming)) {
+      pool.workers.forEach(worker -> capacities.merge(worker.zone(), getRate(worker), Double::sum));
+    }
+    return capacities;
   }
 
   int getWarmLevel(PoolWorker worker) {

@@ -22,7 +22,7 @@ public final class PoolPlanner {
   /** The same for a reserve of more than twice the target, which no fluctuation explains. */
   private static final long SHORT_TRIM_DELAY_MS = 60_000;
 
-  private static final double REFILL_BELOW = 0.975;
+  static final double REFILL_BELOW = 0.975;
   private static final double TRIM_ABOVE = 1.1;
 
   private final int maxWorkers;
@@ -147,10 +147,13 @@ public final class PoolPlanner {
     candidates.sort(Comparator.comparingDouble(fleet::getRate));
     Comparator<PoolWorker> byDescendingPrice =
         Comparator.comparingDouble(worker -> -fleet.getTier(worker).price());
+    // A zone's loss is covered by the hot and the warm workers together.
+    MachineShares shares =
+        fleet.hasZones()
+            ? MachineShares.ofAllWorkers(fleet)
+            : new MachineShares(fleet, PoolState.WARM);
     List<PoolWorker> workers = new ArrayList<>();
-    for (PoolWorker worker :
-        new MachineShares(fleet, PoolState.WARM)
-            .sortForBalance(candidates, byDescendingPrice, -1)) {
+    for (PoolWorker worker : shares.sortForBalance(candidates, byDescendingPrice, -1)) {
       if (fleet.getRate(worker) <= surplusCapacity) {
         workers.add(worker);
         surplusCapacity -= fleet.getRate(worker);

@@ -53,14 +53,14 @@ public record PoolTarget(
             : reason);
   }
 
+  PoolTarget withLevels(List<Double> otherLevels) {
+    return new PoolTarget(
+        otherLevels, survivingCapacity, minHotWorkers, maxSuspendingCapacity, shrink, reason);
+  }
+
   /** Returns a copy in which every level is higher by {@code capacity}, up to the total. */
   public PoolTarget raiseLevels(double capacity) {
-    return new PoolTarget(
-        levels.stream().map(level -> Math.min(level + capacity, getTotalCapacity())).toList(),
-        survivingCapacity,
-        minHotWorkers,
-        maxSuspendingCapacity,
-        shrink,
-        reason);
+    return withLevels(
+        levels.stream().map(level -> Math.min(level + capacity, getTotalCapacity())).toList());
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param machineId the failure domain: workers with the same value can be lost together
  * @param reappeared whether it may have entered {@code state} before {@code stateSinceMs}, while it
  *     was omitted or its report was outdated
+ * @param zone the zone of its machine; empty if it has none
  */
 public record PoolWorker(
     String id,
@@ -20,7 +21,18 @@ public record PoolWorker(
     long stateSinceMs,
     String tier,
     String machineId,
-    boolean reappeared) {
+    boolean reappeared,
+    String zone) {
+  public PoolWorker(
+      String id,
+      PoolState state,
+      long stateSinceMs,
+      String tier,
+      String machineId,
+      boolean reappeared) {
+    this(id, state, stateSinceMs, tier, machineId, reappeared, "");
+  }
+
   public PoolWorker(String id, PoolState state, long stateSinceMs, String tier, String machineId) {
     this(id, state, stateSinceMs, tier, machineId, false);
   }

@@ -51,7 +51,8 @@ final class EmbeddedAgent implements WorkerDriver, FenceStore {
     brokers = new BrokerLinks(Transport.createForAgent(config.security()));
     AgentCore core =
         new AgentCore(
-            new AgentSettings(agentId, agentId, 1, config.agent(), config.autoscaler().resume()),
+            new AgentSettings(
+                agentId, agentId, null, 1, config.agent(), config.autoscaler().resume()),
             this,
             this,
             report -> brokers.broadcastMessage(AgentMessages.AGENT_REPORT, Json.encode(report)),

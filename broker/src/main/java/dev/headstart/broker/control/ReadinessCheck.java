@@ -71,6 +71,8 @@ final class ReadinessCheck {
           Code.RESERVE_RELEASED,
           "The reserve is released, because no match is live. Load a schedule or send a kickoff event one cold start before the next match.");
     }
+    WorkerZoneReadiness.findProblem(config, fleet)
+        .ifPresent(message -> addReason(Code.ZONE_RESERVE, message));
     if (fleet.functions() != null) {
       checkFunctions(fleet.functions(), ceiling);
     }

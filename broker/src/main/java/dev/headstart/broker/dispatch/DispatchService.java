@@ -94,6 +94,7 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
     this.context = context;
     scheduler =
         new TaskScheduler(context.config().admission().deadline(), this::broadcastQuarantine);
+    scheduler.preferZone(context.config().node().zone());
     this.membership = membership;
     functions =
         context.config().functions().isEnabled()

@@ -12,6 +12,7 @@ import dev.headstart.core.task.WorkerHello;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,11 @@ public final class TaskScheduler {
         TaskSizer.getFunctionTaskSize(config.autoscaler().workerRate().perSecond(), CallCost.NONE));
     functions = caller;
     return caller;
+  }
+
+  /** Prefers the workers of {@code zone}, if it is present. It must precede the first hello. */
+  void preferZone(Optional<String> zone) {
+    workers.setZone(zone);
   }
 
   public void addFeed(FeedQueue feed) {
@@ -221,7 +227,7 @@ public final class TaskScheduler {
   private void assignNewTasks(long nowMs) {
     FeedQueue feed;
     WorkerSession worker;
-    while ((feed = findOldestFeed()) != null && (worker = workers.findAvailable()) != null) {
+    while ((feed = findOldestFeed()) != null && (worker = workers.findAvailableNearby()) != null) {
       boolean deferring = balancer.shouldDefer(feed.getHeadAgeMs(nowMs), nowMs);
       if (deferring
           && attempts.getTimedAttemptCount()

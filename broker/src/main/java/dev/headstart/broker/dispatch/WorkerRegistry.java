@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The connected workers: which one gets the next task, and which ones are unhealthy. */
 final class WorkerRegistry {
+  /**
+   * A worker whose last task took longer, with its wait, is preferred for its zone only while idle.
+   */
+  private static final long MAX_LOCAL_WAIT_MS = 100;
+
   private static final long CONTACT_TIMEOUT_MS = 6_000;
 
   /** Longer than the 30 s after which a worker with a hung scorer exits. */
@@ -41,7 +47,20 @@ final class WorkerRegistry {
   private final Set<WorkerSession> newWorkers = new LinkedHashSet<>();
   private final Set<WorkerSession> idleWorkers = new LinkedHashSet<>();
   private final Set<WorkerSession> busyWorkers = new LinkedHashSet<>();
-  private final List<Set<WorkerSession>> tiers = List.of(newWorkers, idleWorkers, busyWorkers);
+  // The idle workers in this broker's zone, and its busy ones whose queue is short. Tasks for them
+  // cross no zone.
+  private final Set<WorkerSession> idleLocalWorkers = new LinkedHashSet<>();
+  private final Set<WorkerSession> busyLocalWorkers = new LinkedHashSet<>();
+  private final List<Set<WorkerSession>> tiers =
+      List.of(newWorkers, idleLocalWorkers, idleWorkers, busyLocalWorkers, busyWorkers);
+  private final List<Set<WorkerSession>> localFirstTiers =
+      List.of(newWorkers, idleLocalWorkers, busyLocalWorkers, idleWorkers, busyWorkers);
+  private Optional<String> zone = Optional.empty();
+
+  /** Must precede the first worker. */
+  void setZone(Optional<String> zone) {
+    this.zone = zone;
+  }
 
   void addWorker(WorkerSession worker) {
     sessionsByLink.put(worker.link, worker);
@@ -93,17 +112,32 @@ final class WorkerRegistry {
     if (worker.draining && worker.attempts.isEmpty()) {
       removeWorker(worker);
     } else if (worker.canAcceptTask()) {
-      Set<WorkerSession> tierWithoutTask = worker.scoredMessages == 0 ? newWorkers : idleWorkers;
-      (worker.attempts.isEmpty() ? tierWithoutTask : busyWorkers).add(worker);
+      selectTier(worker).add(worker);
     }
   }
 
+  private Set<WorkerSession> selectTier(WorkerSession worker) {
+    boolean isLocal = zone.isPresent() && zone.get().equals(worker.zone) && !worker.slow;
+    if (!worker.attempts.isEmpty()) {
+      return isLocal && worker.hasShortQueue(MAX_LOCAL_WAIT_MS) ? busyLocalWorkers : busyWorkers;
+    }
+    if (worker.scoredMessages == 0) {
+      return newWorkers;
+    }
+    return isLocal ? idleLocalWorkers : idleWorkers;
+  }
+
   int getIdleWorkerCount() {
-    return idleWorkers.size();
+    return idleWorkers.size() + idleLocalWorkers.size();
   }
 
   @Nullable WorkerSession findAvailable() {
     return findFirstAvailable(worker -> true);
+  }
+
+  /** Returns the worker for a first attempt, which may wait briefly to stay in this zone. */
+  @Nullable WorkerSession findAvailableNearby() {
+    return findFirstAvailable(localFirstTiers, worker -> true);
   }
 
   @Nullable WorkerSession findIdle() {
@@ -131,7 +165,12 @@ final class WorkerRegistry {
   }
 
   private @Nullable WorkerSession findFirstAvailable(Predicate<WorkerSession> filter) {
-    for (Set<WorkerSession> tier : tiers) {
+    return findFirstAvailable(tiers, filter);
+  }
+
+  private static @Nullable WorkerSession findFirstAvailable(
+      List<Set<WorkerSession>> orderedTiers, Predicate<WorkerSession> filter) {
+    for (Set<WorkerSession> tier : orderedTiers) {
       for (WorkerSession worker : tier) {
         if (filter.test(worker)) {
           return worker;

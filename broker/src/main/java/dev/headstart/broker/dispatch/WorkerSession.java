@@ -28,6 +28,7 @@ final class WorkerSession {
   private static final long SPURIOUS_FAILURE_SPAN_MS = 750;
 
   final String workerId;
+  final String zone;
   final WorkerLink link;
 
   /** The outstanding attempts, oldest first. */
@@ -46,6 +47,7 @@ final class WorkerSession {
   long lastContactMs;
   long lastResultMs;
   private long lastTaskDurationMs;
+  private long lastTurnaroundMs;
   long lastNormalRateMs;
   boolean draining;
   boolean isFunction;
@@ -66,6 +68,7 @@ final class WorkerSession {
 
   WorkerSession(WorkerHello hello, WorkerLink link, long nowMs) {
     this.workerId = hello.workerId();
+    zone = hello.zone();
     this.link = link;
     ratePerSecond = hello.ratePerSecond();
     lastContactMs = nowMs;
@@ -106,6 +109,13 @@ final class WorkerSession {
       recoveryEndMs = nowMs + RECOVERY_DURATION_MS;
     }
     scorerState = state;
+  }
+
+  /**
+   * Returns whether a further task would wait on this worker for at most about {@code maxWaitMs}.
+   */
+  boolean hasShortQueue(long maxWaitMs) {
+    return scoredMessages > 0 && lastTurnaroundMs <= maxWaitMs;
   }
 
   boolean isScorerReady() {
@@ -186,6 +196,7 @@ final class WorkerSession {
       lastTaskRatePerSecond = result.scores().length * 1e6 / Math.max(1, amortizedMicros);
       lastResultMs = nowMs;
       lastTaskDurationMs = result.busyMicros() / 1000;
+      lastTurnaroundMs = (result.queuedMicros() + result.busyMicros()) / 1000;
     }
   }
 }

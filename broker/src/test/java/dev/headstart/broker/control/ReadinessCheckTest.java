@@ -39,7 +39,7 @@ class ReadinessCheckTest {
     check.checkFleet(
         new FleetStatus(
             21, 1000, 1000, 210_000, false, true, true, 0, 0, 0, 0, 0, null, 200_000, Map.of(),
-            List.of(), null),
+            List.of(), null, List.of()),
         CEILING);
     assertReadiness(Verdict.READY, Code.RESERVE_CAPPED);
   }
@@ -59,7 +59,7 @@ class ReadinessCheckTest {
     check.checkFleet(
         new FleetStatus(
             21, 1000, 1000, 630_000, false, true, true, 0, 0, 0, 0, 0, null, CEILING, Map.of(),
-            List.of(), functions),
+            List.of(), functions, List.of()),
         CEILING);
     assertReadiness(Verdict.DEGRADED, code);
     assertThat(check.getReadiness().listMessages().get(0))
@@ -157,7 +157,8 @@ class ReadinessCheckTest {
         CEILING,
         Map.of(),
         List.of(),
-        null);
+        null,
+        List.of());
   }
 
   private static ShardStatistics createStatistics(

@@ -5,12 +5,15 @@ import dev.headstart.autoscaler.admission.ShardProgress;
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.task.ScorerState;
 import dev.headstart.core.task.WorkerHello;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -62,6 +65,9 @@ final class SharedFleet {
 
   final Histogram latenciesMs = new Histogram(3);
   double roundTripMs = 3;
+  long crossZoneCount;
+  private int zoneCount = 1;
+  private final Map<TaskScheduler, String> zonesByScheduler = new HashMap<>();
 
   private final List<Broker> brokers = new ArrayList<>();
   private final Queue<Action> actions =
@@ -79,13 +85,32 @@ final class SharedFleet {
     }
   }
 
+  /** Spreads the brokers, and the workers that are added later, over {@code count} zones. */
+  void setZones(int count, boolean isPreferred) {
+    zoneCount = count;
+    for (int index = 0; index < brokers.size(); index++) {
+      String zone = "z" + index % count;
+      zonesByScheduler.put(brokers.get(index).scheduler, zone);
+      brokers.get(index).scheduler.preferZone(Optional.of(zone).filter(unused -> isPreferred));
+    }
+  }
+
+  void recordTask(TaskScheduler scheduler, String workerZone, int messageCount) {
+    crossZoneCount += workerZone.equals(zonesByScheduler.get(scheduler)) ? 0 : messageCount;
+  }
+
   /** Adds workers whose rates differ by 2x and average 1,000/s. */
   void addWorkers(int count, double announcedRateMultiplier) {
     for (int index = 0; index < count; index++) {
       double ratePerSecond = 2000.0 / 3 * (1 + (index + 0.5) / count);
       SharedWorker worker = new SharedWorker(this, ratePerSecond);
       WorkerHello hello =
-          new WorkerHello("w" + workerCount++, announcedRateMultiplier * ratePerSecond);
+          new WorkerHello(
+              "w" + workerCount++,
+              announcedRateMultiplier * ratePerSecond,
+              ScorerState.READY,
+              "",
+              "z" + index % zoneCount);
       brokers.forEach(broker -> worker.connectScheduler(broker.scheduler, hello));
     }
   }

@@ -22,7 +22,10 @@ final class SharedWorker {
     this.ratePerSecond = ratePerSecond;
   }
 
+  private String zone = "";
+
   void connectScheduler(TaskScheduler scheduler, WorkerHello hello) {
+    zone = hello.zone();
     Link link = new Link(scheduler);
     scheduler.onHello(link, hello, fleet.getNowMs());
     link.sendHeartbeats();
@@ -62,6 +65,7 @@ final class SharedWorker {
 
     @Override
     public void sendTask(TaskRequest task) {
+      fleet.recordTask(scheduler, zone, task.texts().getCount());
       fleet.sendMessage(
           () -> {
             entries.add(new Entry(this, task, fleet.getNowMs()));

@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The configured brokers and one agent as separate processes on this machine. Each node has a data
- * directory and a log file under {@code node.data_directory}.
+ * The configured brokers and one agent, or one in each zone, as separate processes on this machine.
+ * Each node has a data directory and a log file under {@code node.data_directory}.
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
@@ -26,7 +26,7 @@ public final class LocalCluster implements AutoCloseable {
   private final HeadstartConfig config;
   private final DirectoryLock lock;
   private final List<NodeProcess> brokers = new ArrayList<>();
-  private final NodeProcess agent;
+  private final List<NodeProcess> agents = new ArrayList<>();
   private boolean closed;
 
   /** Writes the nodes' configuration file, without starting them. */
@@ -44,6 +44,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * A positive {@code zoneCount} puts each broker into the zone that {@link #getZoneName} returns.
+   * Each zone then has an agent.
    */
   public LocalCluster(HeadstartConfig config, boolean hasResidentHeaps, int zoneCount)
       throws IOException {
@@ -74,7 +75,21 @@ public final class LocalCluster implements AutoCloseable {
         .ifPresent(
             credentials ->
                 agentArguments.add("--set=security.credentials_directory=" + credentials));
-    agent = new NodeProcess("agent", directory, agentArguments);
+    if (zoneCount == 0) {
+      agents.add(new NodeProcess("agent", directory, agentArguments));
+    }
+    for (int index = 0; index < zoneCount; index++) {
+      String name = "agent-" + getZoneName(index, zoneCount);
+      // The other zones together have all of agent.slots.
+      int slotCount = (int) Math.ceil(config.agent().getSlotCount() / Math.max(1.0, zoneCount - 1));
+      List<String> arguments = new ArrayList<>(agentArguments);
+      arguments.addAll(
+          List.of(
+              "--set=node.zone=" + getZoneName(index, zoneCount),
+              "--set=agent.id=" + name,
+              "--set=agent.slots=" + slotCount));
+      agents.add(new NodeProcess(name, directory, arguments));
+    }
   }
 
   /** Returns {@code config} with {@code brokerCount} brokers on consecutive loopback ports. */
@@ -121,12 +136,18 @@ public final class LocalCluster implements AutoCloseable {
     return List.copyOf(brokers);
   }
 
+  /** Returns the first agent. */
   public NodeProcess getAgent() {
-    return agent;
+    return agents.get(0);
+  }
+
+  /** Returns the agents in the order of their zones. */
+  public List<NodeProcess> getAgents() {
+    return List.copyOf(agents);
   }
 
   public List<NodeProcess> getNodes() {
-    return Stream.concat(brokers.stream(), Stream.of(agent)).toList();
+    return Stream.concat(brokers.stream(), agents.stream()).toList();
   }
 
   public synchronized boolean isClosed() {

@@ -16,6 +16,10 @@ import java.util.Optional;
  * @param resume expected time from resume to scoring, used until it is measured
  * @param headroom hot capacity above the load outside alerts, as a fraction of the load
  * @param reserveHeadroom hot plus warm capacity above the ceiling, as a fraction of the ceiling
+ * @param zoneCover where the workers are held that replace a lost zone's, if the agents have zones.
+ *     "hot" also spares the refusals of one resume delay, and is not the default because it raises
+ *     every pool by half in three zones; set it if a zone's loss must refuse nothing. See
+ *     journal/zone-cover.md.
  * @param alertHedge multiplier of the hedge that is held during an alert
  * @param standingHedge multiplier of the hedge that is held whenever a match is live. At 1, a burst
  *     without a warning is scored on time without refusals. It is 0 by default because it about
@@ -52,6 +56,7 @@ public record AutoscalerConfig(
     Duration resume,
     double headroom,
     double reserveHeadroom,
+    ZoneCover zoneCover,
     double alertHedge,
     double standingHedge,
     double unwarnedRise,
@@ -76,6 +81,7 @@ public record AutoscalerConfig(
           Duration.ofSeconds(10),
           0.1,
           0.05,
+          ZoneCover.WARM,
           1,
           0,
           0.25,
@@ -89,6 +95,16 @@ public record AutoscalerConfig(
           Duration.ofMillis(600),
           Duration.ofMinutes(20),
           SignalsConfig.DEFAULTS);
+
+  /** How the fleet prepares for the loss of a zone. */
+  public enum ZoneCover {
+    /** Workers are only spread over the zones. */
+    NONE,
+    /** The other zones' hot and warm workers suffice for the peak. */
+    WARM,
+    /** Each pool keeps its planned capacity without any one zone. */
+    HOT
+  }
 
   /** The inputs from which capacity is planned. */
   public enum Policy {

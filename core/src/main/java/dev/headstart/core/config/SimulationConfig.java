@@ -24,6 +24,9 @@ import java.util.Optional;
  * @param startBurst the size of that bucket
  * @param machineCount the machines over which workers are spread; by default each has its own
  * @param machineFailure when the machine with the most hot workers fails, from the trace's start
+ * @param zoneCount the zones over which workers are spread; with 1, the agents have no zone
+ * @param zoneFailure when the zone with the most hot workers is lost for good, from the trace's
+ *     start. Scoring then stops for 2 s, and every launch is refused for two minutes.
  * @param failoverStall how long scoring stops in every burst, when its backlog is largest
  * @param seed selects the workers' rates and the failing resumes
  */
@@ -40,6 +43,8 @@ public record SimulationConfig(
     int startBurst,
     Optional<Integer> machineCount,
     Optional<Duration> machineFailure,
+    int zoneCount,
+    Optional<Duration> zoneFailure,
     Duration failoverStall,
     SimulatedProviderConfig functions,
     long seed) {
@@ -56,6 +61,8 @@ public record SimulationConfig(
           Optional.empty(),
           1000,
           Optional.empty(),
+          Optional.empty(),
+          1,
           Optional.empty(),
           AutoscalerConfig.DEFAULTS.failoverStall(),
           SimulatedProviderConfig.DEFAULTS,
@@ -75,5 +82,11 @@ public record SimulationConfig(
         machineCount.map(count -> count >= 2 && count <= 10_000).orElse(true),
         "machine_count",
         "must be between 2 and 10000");
+    ConfigChecks.require(
+        zoneCount >= 1 && zoneCount <= 20, "zone_count", "must be between 1 and 20");
+    ConfigChecks.require(
+        machineCount.orElse(zoneCount) >= zoneCount, "zone_count", "must not exceed machine_count");
+    ConfigChecks.require(
+        zoneFailure.isEmpty() || zoneCount > 1, "zone_failure", "needs a zone_count of at least 2");
   }
 }

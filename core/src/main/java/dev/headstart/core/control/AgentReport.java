@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *     workers}, unless that worker has exited or could not be launched.
  * @param rejectedCommands commands that the fence rejected in this incarnation
  * @param workers every worker that exists
+ * @param zone the zone of the agent and of all its workers; null if {@code node.zone} is not set
  */
 public record AgentReport(
     String agentId,
@@ -43,11 +44,12 @@ public record AgentReport(
     LaunchFailures launchFailures,
     List<WorkerReport> workers,
     AgentVersions versions,
-    DrainRequest drain) {
+    DrainRequest drain,
+    @Nullable String zone) {
   /** The time between periodic reports. */
   public static final Duration INTERVAL = Duration.ofSeconds(1);
 
-  /** Describes an agent of this release that is not draining. */
+  /** Describes an agent of this release that has no zone and is not draining. */
   public AgentReport(
       String agentId,
       @Nullable String machineId,
@@ -71,11 +73,17 @@ public record AgentReport(
         launchFailures,
         workers,
         AgentVersions.ofWorkers(Map.of()),
-        DrainRequest.NONE);
+        DrainRequest.NONE,
+        null);
   }
 
   /** Returns the slots that the controller may plan with. */
   public int getUsableSlots() {
     return drain.isDraining() ? 0 : slots;
+  }
+
+  /** Returns {@code zone}, or an empty string for all the agents that have none. */
+  public String getZoneName() {
+    return zone == null ? "" : zone;
   }
 }

@@ -1,7 +1,9 @@
 package dev.headstart.core.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param learned the measured values that replace configured ones, by name
  * @param tiers the warm tiers, fastest first
  * @param functions null without a function tier
+ * @param zones empty if no agent has a zone
  */
 public record FleetStatus(
     int agents,
@@ -46,8 +49,14 @@ public record FleetStatus(
     double plannedPeak,
     Map<String, Double> learned,
     List<TierStatus> tiers,
-    @Nullable FunctionStatus functions) {
+    @Nullable FunctionStatus functions,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ZoneStatus> zones) {
   public static final FleetStatus EMPTY =
       new FleetStatus(
-          0, 0, 0, 0, false, false, false, 0, 0, 0, 0, 0, null, 0, Map.of(), List.of(), null);
+          0, 0, 0, 0, false, false, false, 0, 0, 0, 0, 0, null, 0, Map.of(), List.of(), null,
+          List.of());
+
+  public FleetStatus {
+    zones = Objects.requireNonNullElse(zones, List.of());
+  }
 }

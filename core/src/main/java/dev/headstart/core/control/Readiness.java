@@ -47,6 +47,7 @@ public record Readiness(Verdict verdict, List<Reason> reasons) {
     REPLICA_BEHIND(Verdict.DEGRADED),
     SHARED_MACHINE(Verdict.DEGRADED),
     ZONE_MAJORITY(Verdict.DEGRADED),
+    ZONE_RESERVE(Verdict.DEGRADED),
     REPLICA_COUNT(Verdict.DEGRADED),
     DATA_LOST(Verdict.DEGRADED),
     LAUNCHES_FAILING(Verdict.DEGRADED),

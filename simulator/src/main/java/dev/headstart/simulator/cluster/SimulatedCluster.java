@@ -13,6 +13,7 @@ import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.Names;
 import dev.headstart.workload.report.Report;
 import dev.headstart.workload.report.ReportBuilder;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -26,6 +27,9 @@ public final class SimulatedCluster {
    */
   private static final long DRAIN_TIMEOUT_MS = 600_000;
 
+  /** The longest time in which the brokers may resume their output after a zone's loss. */
+  private static final long ZONE_STALL_MS = 2000;
+
   private final Workload workload;
   private final ScalingPolicy policy;
   private final ReportBuilder report;
@@ -35,6 +39,7 @@ public final class SimulatedCluster {
   private final long overflowWaitMs;
   private final ScoringQueue queue;
   private final FailoverSchedule failovers;
+  private final long zoneFailureMs;
   private final SimulatedIngress ingress;
 
   public SimulatedCluster(
@@ -48,6 +53,8 @@ public final class SimulatedCluster {
     report.setOpeningCost(fleet.getOpeningCost());
     machines = MachineModel.fromConfig(config);
     queue = new ScoringQueue(report, machines);
+    zoneFailureMs =
+        config.simulation().zoneFailure().map(Duration::toMillis).orElse(Long.MAX_VALUE);
     long stallMs = config.simulation().failoverStall().toMillis();
     failovers = new FailoverSchedule(stallMs > 0 ? workload.listBursts() : List.of(), stallMs);
     ingress = new SimulatedIngress(config, machines, queue, report);
@@ -80,8 +87,10 @@ public final class SimulatedCluster {
         ingress.offerBatch(entry.getKey(), entry.getValue()[step], interval.meanTextBytes(), nowMs);
       }
       maxWork += getStepCapacity();
-      if (!failovers.isStalled(
-          offeredWork > getStepCapacity() + provider.getStepCapacity(), queue, nowMs)) {
+      boolean isZoneStall = nowMs >= zoneFailureMs && nowMs - zoneFailureMs < ZONE_STALL_MS;
+      if (!isZoneStall
+          && !failovers.isStalled(
+              offeredWork > getStepCapacity() + provider.getStepCapacity(), queue, nowMs)) {
         queue.scoreMessages(getStepCapacity(), scored, nowMs);
         overflowCount += scoreOverflow(nowMs);
       }

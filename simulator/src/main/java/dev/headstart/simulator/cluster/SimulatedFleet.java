@@ -4,6 +4,7 @@ import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolWorker;
+import dev.headstart.autoscaler.pool.ZoneSlots;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.SimulationConfig;
 import dev.headstart.core.config.WarmTier;
@@ -12,12 +13,13 @@ import dev.headstart.workload.report.Report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ public final class SimulatedFleet {
   /** How long the controller and the admission gate still count a dead machine's workers. */
   private static final long FAILURE_DETECTION_MS = 4000;
 
+  private static final long LAUNCH_REFUSAL_MS = 120_000;
   private static final long OPENING_FLEET_AGE_MS = 3_600_000;
 
   private final SimulationConfig config;
@@ -37,8 +40,9 @@ public final class SimulatedFleet {
   private final SplittableRandom random;
   private final WorkerPools pools;
   private final FleetBill bill;
-  private final Map<String, Integer> workerCountsByMachine = new LinkedHashMap<>();
+  private final SimulatedPlacement placement;
   private final NavigableMap<Long, List<Runnable>> tasksByTimeMs = new TreeMap<>();
+  private boolean refusesLaunches;
   private int createdCount;
   private int unreportedLaunchCount;
   private long resumeCount;
@@ -52,9 +56,7 @@ public final class SimulatedFleet {
     machines = MachineModel.fromConfig(config);
     random = new SplittableRandom(this.config.seed());
     pools = new WorkerPools(machines.tiers().size());
-    for (int index = 0; index < this.config.machineCount().orElse(0); index++) {
-      workerCountsByMachine.put("machine" + index, 0);
-    }
+    placement = new SimulatedPlacement(this.config);
     addOpeningWorkers(opening.hotCount(), PoolState.HOT, 0);
     for (int tierIndex = 0; tierIndex < opening.warmCounts().size(); tierIndex++) {
       addOpeningWorkers(opening.warmCounts().get(tierIndex), PoolState.WARM, tierIndex);
@@ -63,7 +65,16 @@ public final class SimulatedFleet {
     this.config
         .machineFailure()
         .map(Duration::toMillis)
-        .ifPresent(timeMs -> scheduleTask(timeMs, () -> failBusiestMachine(timeMs)));
+        .ifPresent(
+            timeMs ->
+                scheduleTask(
+                    timeMs,
+                    () ->
+                        placement.removeMachine(failBusiestDomain(PoolWorker::machineId, timeMs))));
+    this.config
+        .zoneFailure()
+        .map(Duration::toMillis)
+        .ifPresent(timeMs -> scheduleTask(timeMs, () -> failBusiestZone(timeMs)));
   }
 
   public WorkerPools getPools() {
@@ -71,7 +82,11 @@ public final class SimulatedFleet {
   }
 
   public int getColdSlotCount() {
-    return maxWorkerCount - pools.getWorkers().size();
+    return refusesLaunches ? 0 : maxWorkerCount - pools.getWorkers().size();
+  }
+
+  public List<ZoneSlots> listZones() {
+    return placement.listZones(maxWorkerCount, !refusesLaunches);
   }
 
   /** Returns what each hot worker reports after scoring texts of {@code meanTextBytes}. */
@@ -202,45 +217,53 @@ public final class SimulatedFleet {
     }
   }
 
-  /** Stops the machine with the most hot workers. Its workers stay listed until detection. */
-  private void failBusiestMachine(long nowMs) {
+  private void failBusiestZone(long nowMs) {
+    placement.removeZone(failBusiestDomain(PoolWorker::zone, nowMs));
+    refusesLaunches = true;
+    scheduleTask(nowMs + LAUNCH_REFUSAL_MS, () -> refusesLaunches = false);
+  }
+
+  /**
+   * Stops and returns the machine or zone with the most hot workers, which stay listed until
+   * detection.
+   */
+  private String failBusiestDomain(Function<PoolWorker, String> getDomain, long nowMs) {
     Map<String, Integer> hotCounts = new TreeMap<>(Map.of("", 0));
     pools
         .listOldestFirst(PoolState.HOT, 0)
-        .forEach(worker -> hotCounts.merge(worker.view.machineId(), 1, Integer::sum));
-    String machineId = Collections.max(hotCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
-    workerCountsByMachine.remove(machineId);
-    for (SimulatedWorker worker : listWorkersOn(machineId)) {
+        .forEach(worker -> hotCounts.merge(getDomain.apply(worker.view), 1, Integer::sum));
+    String domain = Collections.max(hotCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
+    Predicate<PoolWorker> isLost = worker -> getDomain.apply(worker).equals(domain);
+    for (SimulatedWorker worker : listWorkers(isLost)) {
       worker.resumeHangs = true;
       pools.updateWorker(worker, () -> worker.rate = 0);
     }
     long detectionMs = nowMs + FAILURE_DETECTION_MS;
     scheduleTask(
         detectionMs,
-        () -> listWorkersOn(machineId).forEach(worker -> removeWorker(worker, detectionMs)));
+        () -> listWorkers(isLost).forEach(worker -> removeWorker(worker, detectionMs)));
+    return domain;
   }
 
-  private List<SimulatedWorker> listWorkersOn(String machineId) {
-    return pools.getWorkers().stream()
-        .filter(worker -> worker.view.machineId().equals(machineId))
-        .toList();
+  private List<SimulatedWorker> listWorkers(Predicate<PoolWorker> filter) {
+    return pools.getWorkers().stream().filter(worker -> filter.test(worker.view)).toList();
   }
 
-  /** Creates a worker on the machine that has the fewest. */
   private SimulatedWorker createWorker(PoolState state, int tierIndex, long launchMs) {
     String id = "w" + createdCount++;
-    String machineId =
-        workerCountsByMachine.entrySet().stream()
-            .min(Map.Entry.comparingByValue())
-            .map(Map.Entry::getKey)
-            .orElse(id);
-    workerCountsByMachine.computeIfPresent(machineId, (unused, count) -> count + 1);
+    SimulatedPlacement.Location location = placement.addWorker(id);
     double spread = config.rateSpread();
     double relativeRate = (1 + (spread - 1) * random.nextDouble()) * 2 / (1 + spread);
     SimulatedWorker worker =
         new SimulatedWorker(
             new PoolWorker(
-                id, state, Math.max(0, launchMs), getTierName(state, tierIndex), machineId),
+                id,
+                state,
+                Math.max(0, launchMs),
+                getTierName(state, tierIndex),
+                location.machineId(),
+                false,
+                location.zone()),
             machines.workerRate() * relativeRate,
             launchMs);
     worker.tierIndex = tierIndex;
@@ -251,7 +274,7 @@ public final class SimulatedFleet {
   private void removeWorker(SimulatedWorker worker, long nowMs) {
     bill.addFinalState(worker, nowMs);
     worker.transitionCount++;
-    workerCountsByMachine.computeIfPresent(worker.view.machineId(), (unused, count) -> count - 1);
+    placement.removeWorker(worker.view);
     pools.removeWorker(worker);
   }
 
@@ -260,7 +283,13 @@ public final class SimulatedFleet {
     worker.transitionCount++;
     PoolWorker view =
         new PoolWorker(
-            worker.getId(), state, nowMs, getTierName(state, tierIndex), worker.view.machineId());
+            worker.getId(),
+            state,
+            nowMs,
+            getTierName(state, tierIndex),
+            worker.view.machineId(),
+            false,
+            worker.view.zone());
     pools.updateWorker(
         worker,
         () -> {

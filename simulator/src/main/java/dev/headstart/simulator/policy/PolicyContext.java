@@ -30,7 +30,10 @@ public record PolicyContext(Workload workload, HeadstartConfig config, Map<Strin
   /** Returns the fleet for the ceiling, with the same headroom as the production reserve. */
   int countPeakWorkers() {
     double peakCapacity =
-        FleetSizing.getPeakCapacity(config.autoscaler(), config.admission().ceiling().perSecond());
+        FleetSizing.addZoneCover(
+            config,
+            FleetSizing.getPeakCapacity(
+                config.autoscaler(), config.admission().ceiling().perSecond()));
     return Math.min(
         config.autoscaler().maxWorkers(),
         (int) Math.ceil(peakCapacity / getMachines().workerRate() - 1e-6));

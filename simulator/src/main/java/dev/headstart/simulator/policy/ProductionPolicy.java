@@ -112,7 +112,8 @@ final class ProductionPolicy implements ScalingPolicy {
             metrics.maxWaitMs(),
             RuntimeSettings.NONE,
             nowMs,
-            metrics.functions());
+            metrics.functions(),
+            fleet.listZones());
     Decision decision = autoscaler.decide(observation, nowMs);
     return new Response(
         decision.actions(),

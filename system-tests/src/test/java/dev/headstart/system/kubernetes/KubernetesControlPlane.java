@@ -78,6 +78,7 @@ final class KubernetesControlPlane {
         "--service-account-issuer=" + url,
         "--token-auth-file=tokens.csv",
         "--authorization-mode=RBAC",
+        "--feature-gates=PodTopologyLabelsAdmission=true",
         "--disable-admission-plugins=TaintNodesByCondition");
     waitUntil(
         "the API server is ready",

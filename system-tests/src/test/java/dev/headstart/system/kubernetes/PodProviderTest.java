@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.headstart.cli.credentials.CredentialsGenerator;
+import dev.headstart.core.Json;
 import dev.headstart.core.config.KubernetesConfig;
 import dev.headstart.core.security.Credentials;
 import dev.headstart.core.security.KeyPairFiles;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,7 @@ class PodProviderTest {
     provider =
         new PodProvider(
             "a",
+            Optional.of("eu-1a"),
             new KubernetesConfig(Optional.of(template), apiUrl, directory, Optional.of("50m")),
             Duration.ofMinutes(1));
   }
@@ -103,6 +107,24 @@ class PodProviderTest {
                 assertThat(provider.listInstances((podName, exitCode) -> {}))
                     .containsExactly("a--w0"))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void launchesPodsOnlyInTheAgentsZone() throws Exception {
+    CompletableFuture<JsonNode> pod = new CompletableFuture<>();
+    server.createContext(
+        "/",
+        exchange -> {
+          pod.complete(Json.MAPPER.readTree(exchange.getRequestBody()));
+          exchange.sendResponseHeaders(201, 2);
+          exchange.getResponseBody().write(new byte[] {'{', '}'});
+          exchange.close();
+        });
+
+    provider.launchInstances(List.of("a--w0"));
+
+    assertThat(pod.join().at("/spec/nodeSelector").path("topology.kubernetes.io/zone").asText())
+        .isEqualTo("eu-1a");
   }
 
   @Test

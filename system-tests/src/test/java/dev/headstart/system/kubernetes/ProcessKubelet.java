@@ -244,7 +244,7 @@ final class ProcessKubelet implements AutoCloseable {
         ExternalPrograms.createHeadstartCommand(jvmOptions, arguments));
   }
 
-  private static String readField(JsonNode pod, String fieldPath, String address) {
+  static String readField(JsonNode pod, String fieldPath, String address) {
     Matcher label = LABEL_PATH.matcher(fieldPath);
     if (label.matches()) {
       return pod.at("/metadata/labels").path(label.group(1)).asText();

@@ -37,6 +37,7 @@ final class SimulatedAgent implements WorkerDriver {
             new AgentSettings(
                 agentId,
                 agentId,
+                null,
                 cluster.clock.random.nextLong(),
                 ClusterSimulation.CONFIG.agent(),
                 ClusterSimulation.CONFIG.autoscaler().resume()),

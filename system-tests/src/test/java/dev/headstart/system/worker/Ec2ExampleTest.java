@@ -20,8 +20,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +112,21 @@ class Ec2ExampleTest {
   }
 
   @Test
+  void launchesInTheAgentsZoneAndTellsTheWorkers() throws Exception {
+    List<MockEc2.Machine> machines = new CopyOnWriteArrayList<>();
+    try (MockEc2 ec2 = new MockEc2((machine, event) -> machines.add(machine))) {
+      new CommandProvider(createConfig(ec2).provisioner(), Optional.of("eu-west-1b"))
+          .launchInstances(List.of("ec2--w0"));
+      waitUntil("the machine has booted", () -> !machines.isEmpty());
+
+      assertThat(machines.get(0).userData).contains("echo ZONE=eu-west-1b >");
+      assertThat(ec2.getLastLaunchParameters())
+          .containsEntry("Placement.AvailabilityZone", "eu-west-1b")
+          .containsEntry("LaunchTemplate.LaunchTemplateName", "headstart-worker-eu-west-1b");
+    }
+  }
+
+  @Test
   void repeatedLaunchesLeaveOneMachineForEachId() throws Exception {
     List<String> instanceIds = IntStream.range(0, 3).mapToObj(index -> "ec2--w" + index).toList();
     try (MockEc2 ec2 = new MockEc2((machine, event) -> {})) {
@@ -188,7 +205,10 @@ class Ec2ExampleTest {
                 "[/opt/headstart/examples/ec2/provisioner.py",
                 words.substring(0, words.length() - 1));
     assertThat(yaml).doesNotContain("/opt/headstart");
-    return ConfigLoader.parseYaml(yaml, HeadstartConfig.DEFAULTS).with("worker.scorer", "paced");
+    return ConfigLoader.parseYaml(yaml, HeadstartConfig.DEFAULTS)
+        .with("worker.scorer", "paced")
+        // With a zone, the user data would write to /etc when a test runs it.
+        .with("node.zone", "");
   }
 
   private void controlWorkerProcess(MockEc2.Machine machine, String event) throws IOException {

@@ -92,6 +92,7 @@ final class MockEc2 implements AutoCloseable {
   private final Set<String> errorCodes = new TreeSet<>();
   private final HttpServer server;
   private final Guest guest;
+  private volatile Map<String, String> lastLaunchParameters = Map.of();
   private int launchResponsesToDrop;
   private boolean machinesHidden;
 
@@ -157,11 +158,16 @@ final class MockEc2 implements AutoCloseable {
     exchange.close();
   }
 
+  Map<String, String> getLastLaunchParameters() {
+    return lastLaunchParameters;
+  }
+
   private String runAction(String action, Map<String, String> form) throws Exception {
     if (action.equals("DescribeInstances")) {
       return describeMachines(form);
     }
     if (action.equals("RunInstances")) {
+      lastLaunchParameters = form;
       launchMachines(form);
       return "";
     }

@@ -78,6 +78,7 @@ public final class Agent implements AutoCloseable {
             new AgentSettings(
                 agentId,
                 remote ? null : config.node().machineId().orElse(agentId),
+                config.node().zone().orElse(null),
                 UUID.randomUUID().getLeastSignificantBits(),
                 config.agent(),
                 config.autoscaler().resume()),
@@ -135,7 +136,8 @@ public final class Agent implements AutoCloseable {
       throws IOException {
     ProvisionerConfig provisioner = config.provisioner();
     if (provisioner.kubernetes().podTemplate().isPresent()) {
-      return new PodProvider(agentId, provisioner.kubernetes(), provisioner.timeout());
+      return new PodProvider(
+          agentId, config.node().zone(), provisioner.kubernetes(), provisioner.timeout());
     }
     if (!provisioner.hasCommands()) {
       return null;
@@ -144,7 +146,7 @@ public final class Agent implements AutoCloseable {
       throw new InvalidInputException(
           "provisioner.suspend and provisioner.resume are required unless autoscaler.max_warm_workers is 0");
     }
-    return new CommandProvider(provisioner);
+    return new CommandProvider(provisioner, config.node().zone());
   }
 
   private void runCycle(BrokerLinks brokers, long nowMs) {

@@ -232,7 +232,8 @@ public final class AgentCore {
             workers.values().stream()
                 .flatMap(worker -> worker.findMaxVersion().stream())
                 .collect(Collectors.toMap(version -> version, version -> 1, Integer::sum))),
-        drain);
+        drain,
+        settings.zone());
   }
 
   private Fence getFence() {

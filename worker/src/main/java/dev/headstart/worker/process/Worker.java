@@ -53,6 +53,8 @@ public final class Worker {
   private volatile long appliedSequence;
   private volatile boolean scoredLiveTask;
 
+  private volatile String zone = "";
+
   Worker(String workerId, BrokerLinks brokers, AgentChannel agent) {
     this.workerId = workerId;
     this.brokers = brokers;
@@ -61,6 +63,7 @@ public final class Worker {
 
   /** Never returns. */
   void run(WorkerSettings settings) {
+    zone = settings.zone();
     new Thread(() -> runThenHalt(this::followDirectives), "directives").start();
     runThenHalt(() -> scoreTasks(settings));
   }
@@ -130,7 +133,11 @@ public final class Worker {
         connection.send(
             TaskProtocol.HELLO,
             new WorkerHello(
-                    workerId, runner.join().getRatePerSecond(), announcedState, monitor.getModel())
+                    workerId,
+                    runner.join().getRatePerSecond(),
+                    announcedState,
+                    monitor.getModel(),
+                    zone)
                 .encode());
       }
     }

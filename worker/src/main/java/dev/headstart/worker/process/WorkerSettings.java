@@ -24,16 +24,21 @@ import java.util.function.Function;
  * loads no YAML or JSON library. The file is rewritten at each start of the agent.
  */
 public record WorkerSettings(
-    WorkerConfig worker, SecurityConfig security, List<BrokerAddress> brokers) {
+    WorkerConfig worker, SecurityConfig security, List<BrokerAddress> brokers, String zone) {
   private static final String OPTION_PREFIX = "option.";
 
   public static WorkerSettings fromConfig(HeadstartConfig config) {
-    return new WorkerSettings(config.worker(), config.security(), config.cluster().brokers());
+    return new WorkerSettings(
+        config.worker(),
+        config.security(),
+        config.cluster().brokers(),
+        config.node().zone().orElse(""));
   }
 
   public void writeFile(Path file) throws IOException {
     Properties properties = new Properties();
     properties.setProperty("brokers", new BrokerList(brokers).format());
+    properties.setProperty("zone", zone);
     properties.setProperty("scorer", worker.scorer());
     properties.setProperty("scorer_timeout", worker.scorerTimeout().toString());
     worker.scorerJar().ifPresent(jar -> properties.setProperty("scorer_jar", jar.toString()));
@@ -73,6 +78,7 @@ public record WorkerSettings(
             lookup.apply("scorer_timeout").map(Duration::parse).orElseThrow(),
             List.of()),
         new SecurityConfig(lookup.apply("credentials").map(Path::of), false),
-        lookup.apply("brokers").map(BrokerList::parse).orElseThrow().brokers());
+        lookup.apply("brokers").map(BrokerList::parse).orElseThrow().brokers(),
+        properties.getProperty("zone", ""));
   }
 }

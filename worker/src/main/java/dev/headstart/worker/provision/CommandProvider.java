@@ -3,13 +3,20 @@ package dev.headstart.worker.provision;
 import dev.headstart.core.config.ProvisionerConfig;
 import dev.headstart.core.control.TierSettings;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 
 /** Manages instances through the operator's own commands. Thread-safe. */
-public record CommandProvider(ProvisionerConfig config) implements InstanceProvider {
+public record CommandProvider(ProvisionerConfig config, Optional<String> zone)
+    implements InstanceProvider {
+  public CommandProvider(ProvisionerConfig config) {
+    this(config, Optional.empty());
+  }
+
   @Override
   public void launchInstances(List<String> instanceIds) throws IOException, InterruptedException {
     runCommand("launch", config.launch(), Map.of(), instanceIds);
@@ -57,7 +64,9 @@ public record CommandProvider(ProvisionerConfig config) implements InstanceProvi
   private String runCommand(
       String verb, List<String> words, Map<String, String> environment, List<String> arguments)
       throws IOException, InterruptedException {
-    return new OperatorCommand(verb, words, environment, config.timeout()).run(arguments);
+    Map<String, String> variables = new HashMap<>(environment);
+    zone.ifPresent(name -> variables.put("HEADSTART_ZONE", name));
+    return new OperatorCommand(verb, words, variables, config.timeout()).run(arguments);
   }
 
   private static Map<String, String> createEnvironment(TierSettings tier) {

@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class PodProvider implements InstanceProvider {
   private static final Logger LOG = LoggerFactory.getLogger(PodProvider.class);
   private static final String AGENT_LABEL = "headstart.dev/agent";
+  private static final String ZONE_LABEL = "topology.kubernetes.io/zone";
   private static final String CPU_POINTER = "/spec/containers/0/resources/requests/cpu";
   private static final String CONTAINER_NAME_POINTER = "/spec/containers/0/name";
 
@@ -57,11 +58,15 @@ public final class PodProvider implements InstanceProvider {
   /** Has every pod that was created and is not known to have ended. */
   private final Map<String, String> expectedCpuByPod = new ConcurrentHashMap<>();
 
-  public PodProvider(String agentId, KubernetesConfig config, Duration timeout) throws IOException {
+  /** With a {@code zone}, the pods run only on the nodes that have it as their zone label. */
+  public PodProvider(
+      String agentId, Optional<String> zone, KubernetesConfig config, Duration timeout)
+      throws IOException {
     api = new KubernetesApi(URI.create(config.apiUrl()), config.serviceAccountDirectory(), timeout);
     agentName = InstanceId.formatAgentName(agentId);
     template = readTemplate(config.podTemplate().orElseThrow());
     template.withObject("/metadata/labels").put(AGENT_LABEL, agentName);
+    zone.ifPresent(name -> template.withObject("/spec/nodeSelector").put(ZONE_LABEL, name));
     podsPath = "/api/v1/namespaces/" + template.at("/metadata/namespace").asText() + "/pods";
     warmCpu = config.warmCpu();
   }

@@ -640,7 +640,7 @@ class AgentCoreTest implements FenceStore {
             AgentConfig.DEFAULTS.assignmentTimeout(),
             AgentConfig.DEFAULTS.stopTimeout());
     return new AgentCore(
-        new AgentSettings("a", machineId, 1, config, Duration.ofSeconds(10)),
+        new AgentSettings("a", machineId, null, 1, config, Duration.ofSeconds(10)),
         fenceStore,
         driver,
         report -> {},

@@ -68,7 +68,8 @@ class SupervisionFormatTest {
                 Duration.ofMillis(1500),
                 List.of()),
             new SecurityConfig(Optional.of(directory), false),
-            ClusterConfig.DEFAULTS.brokers());
+            ClusterConfig.DEFAULTS.brokers(),
+            "eu-1a");
     settings.writeFile(directory.resolve("settings"));
 
     assertThat(WorkerSettings.readFile(directory.resolve("settings"))).isEqualTo(settings);

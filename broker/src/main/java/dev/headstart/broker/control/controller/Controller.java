@@ -233,7 +233,9 @@ public final class Controller {
     recordFailures(fleet.exitedIds(), nowMs);
     recordFailures(unhealthyIds, nowMs);
     LoadStatus loadStatus = load.measureLoad(decision, shards, nowMs);
-    FleetStatus fleetStatus = status.describeFleet(state.fleet(), fleet, pools, decision, nowMs);
+    FleetStatus fleetStatus =
+        status.describeFleet(
+            state.fleet(), fleet, pools, decision, autoscaler::getWorkerRate, nowMs);
     if (acting == null) {
       return;
     }
@@ -368,7 +370,10 @@ public final class Controller {
             maxWaitMs,
             state.settings(),
             wallClockMs,
-            reading);
+            reading,
+            fleet.hasZones()
+                ? new LaunchPlacement(fleet, agents, autoscaler::getWorkerRate, nowMs).listZones()
+                : List.of());
     newReports.clear();
     return observation;
   }

@@ -75,7 +75,10 @@ final class FleetTracker {
               Objects.requireNonNullElse(
                   agent.report().machineId(),
                   severalRemoteAgents ? assignment.agentId() : workerId);
-          workers.put(workerId, createPoolWorker(assignment.intent(), state, machineId, nowMs));
+          workers.put(
+              workerId,
+              createPoolWorker(
+                  assignment.intent(), state, machineId, agent.report().getZoneName(), nowMs));
           continue;
         }
         long sinceMs = previousUnavailableSinceMs.getOrDefault(workerId, nowMs);
@@ -108,7 +111,7 @@ final class FleetTracker {
   }
 
   private PoolWorker createPoolWorker(
-      WorkerIntent intent, WorkerState reported, String machineId, long nowMs) {
+      WorkerIntent intent, WorkerState reported, String machineId, String zone, long nowMs) {
     String workerId = intent.workerId();
     PoolState state = getPoolState(intent.target(), reported);
     PoolWorker previous = previousWorkers.get(workerId);
@@ -122,9 +125,10 @@ final class FleetTracker {
           nowMs,
           state == PoolState.HOT ? "" : intent.tier(),
           machineId,
-          cancelsSuspension || previousUnusableSinceMs.containsKey(workerId));
+          cancelsSuspension || previousUnusableSinceMs.containsKey(workerId),
+          zone);
     }
-    return previous.machineId().equals(machineId)
+    return previous.machineId().equals(machineId) && previous.zone().equals(zone)
         ? previous
         : new PoolWorker(
             workerId,
@@ -132,7 +136,8 @@ final class FleetTracker {
             previous.stateSinceMs(),
             previous.tier(),
             machineId,
-            previous.reappeared());
+            previous.reappeared(),
+            zone);
   }
 
   /** The planner sees a committed action as begun, whether or not the agent has received it. */

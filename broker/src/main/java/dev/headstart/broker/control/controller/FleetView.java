@@ -49,6 +49,10 @@ record FleetView(
     return decision.limits().contains("cold_slots") || decision.limits().contains("max_workers");
   }
 
+  boolean hasZones() {
+    return agents.stream().anyMatch(agent -> agent.zone() != null);
+  }
+
   int countFreeSlots() {
     return freeSlots.values().stream().mapToInt(Integer::intValue).sum();
   }

@@ -6,6 +6,7 @@ import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.feedback.TrafficProfile;
 import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.pool.PoolState;
+import dev.headstart.autoscaler.pool.PoolWorker;
 import dev.headstart.autoscaler.signal.SignalKind;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.FleetIntent;
@@ -19,11 +20,17 @@ import dev.headstart.core.control.FleetStatus;
 import dev.headstart.core.control.FunctionStatus;
 import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.MatchStatus;
+import dev.headstart.core.control.ZoneStatus;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** Derives the published status figures from a decision and the fleet. Not thread-safe. */
 public final class StatusCalculator {
@@ -48,7 +55,12 @@ public final class StatusCalculator {
   }
 
   FleetStatus describeFleet(
-      FleetIntent intent, FleetView fleet, PoolCounts pools, Decision decision, long nowMs) {
+      FleetIntent intent,
+      FleetView fleet,
+      PoolCounts pools,
+      Decision decision,
+      ToDoubleFunction<String> workerRate,
+      long nowMs) {
     DecisionInputs inputs = decision.inputs();
     int slotCount = fleet.agents().stream().mapToInt(AgentReport::getUsableSlots).sum();
     LaunchFailures failures =
@@ -82,7 +94,42 @@ public final class StatusCalculator {
         inputs.peakRate(),
         describeLearnedValues(decision.learned()),
         pools.describeTiers(),
-        functions);
+        functions,
+        describeZones(fleet, workerRate));
+  }
+
+  private static List<ZoneStatus> describeZones(
+      FleetView fleet, ToDoubleFunction<String> workerRate) {
+    if (!fleet.hasZones()) {
+      return List.of();
+    }
+    List<ZoneStatus> zones = new ArrayList<>();
+    fleet.agents().stream()
+        .collect(Collectors.groupingBy(AgentReport::getZoneName, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (zone, agents) -> {
+              List<PoolWorker> workers =
+                  fleet.workers().stream().filter(worker -> worker.zone().equals(zone)).toList();
+              int hotCount = countWorkers(workers, Set.of(PoolState.HOT));
+              int warmCount = countWorkers(workers, Set.of(PoolState.WARM, PoolState.SUSPENDING));
+              zones.add(
+                  new ZoneStatus(
+                      agents.get(0).zone(),
+                      agents.size(),
+                      agents.stream().mapToInt(AgentReport::getUsableSlots).sum(),
+                      hotCount,
+                      workers.size() - hotCount - warmCount,
+                      warmCount,
+                      workers.stream()
+                          .filter(worker -> worker.state() != PoolState.STARTING)
+                          .mapToDouble(worker -> workerRate.applyAsDouble(worker.id()))
+                          .sum()));
+            });
+    return zones;
+  }
+
+  private static int countWorkers(List<PoolWorker> workers, Set<PoolState> states) {
+    return (int) workers.stream().filter(worker -> states.contains(worker.state())).count();
   }
 
   private Map<String, Double> describeLearnedValues(LearnedValues learned) {

@@ -46,6 +46,11 @@ final class ControllerHarness implements ControllerOutput {
   final Set<String> resumingWorkers = new HashSet<>();
   final Set<String> rejectingAgents = new HashSet<>();
   final Map<String, Integer> slotCounts = new TreeMap<>();
+  final Map<String, String> zonesByAgent = new TreeMap<>();
+
+  /** Their launches are retried and never succeed. */
+  final Set<String> refusingAgents = new HashSet<>();
+
   final Map<String, Integer> incarnations = new TreeMap<>();
   final Map<String, DrainRequest> drains = new TreeMap<>();
   LoadReport.Dispatch dispatch;
@@ -175,6 +180,10 @@ final class ControllerHarness implements ControllerOutput {
     return intent.target() == WorkerTarget.HOT ? WorkerState.HOT : WorkerState.WARM;
   }
 
+  private boolean isRefused(String agentId, WorkerIntent intent) {
+    return refusingAgents.contains(agentId) && !startedWorkers.contains(intent.workerId());
+  }
+
   private void sendAgentReport(String agentId) {
     AgentCommand command =
         commands.getOrDefault(
@@ -186,9 +195,10 @@ final class ControllerHarness implements ControllerOutput {
                 intent ->
                     new WorkerReport(
                         intent.workerId(),
-                        advanceWorker(intent),
+                        isRefused(agentId, intent) ? WorkerState.STARTING : advanceWorker(intent),
                         true,
-                        unavailableWorkers.contains(intent.workerId())))
+                        unavailableWorkers.contains(intent.workerId())
+                            || isRefused(agentId, intent)))
             .toList();
     controller.acceptAgentReport(
         new AgentReport(
@@ -200,10 +210,14 @@ final class ControllerHarness implements ControllerOutput {
             command.epoch(),
             command.position(),
             0,
-            launchFailures,
+            workers.stream().anyMatch(worker -> worker.state() == WorkerState.STARTING)
+                    && refusingAgents.contains(agentId)
+                ? new LaunchFailures(1, "no capacity")
+                : launchFailures,
             workers,
             AgentVersions.ofWorkers(Map.of()),
-            drains.getOrDefault(agentId, DrainRequest.NONE)),
+            drains.getOrDefault(agentId, DrainRequest.NONE),
+            zonesByAgent.get(agentId)),
         nowMs);
   }
 }
