@@ -114,6 +114,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [learned-values](learned-values.md): Learned values decay with a half-life, and filters remove producers' pauses and flushes from the demand.
 - [noisy-rates](noisy-rates.md): A fall in the rate counts as a pause only beyond a margin for noise.
 - [topics](topics.md): Terms are split apart from the detectors' tokens, and a G-test finds those that rise.
+- [zone-cover](zone-cover.md): Warm workers in the other zones replace a lost one's, and brokers prefer their own zone's workers.
 - [many-matches](many-matches.md): Every match has its own alerts, a small screen reads its texts, and its audience bounds its hedge.
 - [small-matches](small-matches.md): With over eight matches, the small ones are forecast as one pool.
 - [unwarned-rises](unwarned-rises.md): A measure of volatility sizes the cover for rises that have no warning.
