@@ -81,6 +81,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private boolean responseWritten;
   private boolean keepAlive;
   private boolean holdsStreamPermit;
+private volatile boolean isAnswering;
 
   // The tenant of the request being served, and the one for which this connection counts.
   private @Nullable String requestTenant;
@@ -95,6 +96,11 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   boolean isIdle() {
     return request == null && pipelined.isEmpty();
+  }
+
+  /** True from a request's head until its response is written, or its stream begins. Thread-safe. */
+  boolean isAnswering() {
+    return isAnswering;
   }
 
   @Override
@@ -146,7 +152,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     try {
       if (message instanceof HttpRequest head) {
         request = head;
-        keepAlive = settings.keepAlive().test(head) && HttpUtil.isKeepAlive(head);
+isAnswering = true;
+keepAlive = settings.keepAlive().test(head) && HttpUtil.isKeepAlive(head);
         scheduleTimeout(settings.requestTimeout());
       }
       if (message.decoderResult().isFailure()) {
@@ -278,6 +285,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       return;
     }
     holdsStreamPermit = true;
+isAnswering = false;
     writeResponse(response, () -> {}, this::releaseStreamPermit);
     if (!channel.isActive()) {
       releaseStreamPermit();
@@ -330,6 +338,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private void writeResponse(
       ApiResponse response, Runnable progressListener, Runnable writeListener) {
     settings.statusListener().accept(response.getStatus());
+// The broker may have begun to stop since the request arrived.
+keepAlive &= settings.keepAlive().test(requireNonNull(request));
     writer =
         new ResponseWriter(
             channel,
@@ -353,7 +363,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       closeChannel();
       return;
     }
-    request = null;
+    isAnswering = false;
+request = null;
     writer = null;
     requestReceived = false;
     responseWritten = false;

@@ -58,6 +58,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private final Optional<CorsConfig> cors;
   private final Settings normalSettings;
   private final Settings excessSettings;
+private volatile boolean isKeepAliveEnabled = true;
 
   ConnectionInitializer(
       HeadstartConfig config, HttpRouter router, PauseDetector pauses, MeterRegistry meters) {
@@ -131,6 +132,20 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
     Gauge.builder("headstart.http.stream.bytes", streamBudget::getReservedBytes).register(meters);
   }
 
+  void disableKeepAlive() {
+    isKeepAliveEnabled = false;
+  }
+
+  boolean hasConnections() {
+    return connectionCount.get() > 0;
+  }
+
+  boolean isAnswering() {
+    return channels.stream()
+        .map(channel -> channel.pipeline().get(ConnectionHandler.class))
+        .anyMatch(handler -> handler != null && handler.isAnswering());
+  }
+
   CompletableFuture<Boolean> closeConnections() {
     CompletableFuture<Boolean> closed = new CompletableFuture<>();
     var unused = channels.close().addListener(done -> closed.complete(true));
@@ -170,6 +185,9 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
    * hold its connection indefinitely. The last quarter of the connections is left to producers.
    */
   private boolean mayKeepAlive(HttpRequest request) {
+if (!isKeepAliveEnabled) {
+return false;
+}
     return connectionCount.get() <= maxConnections - maxConnections / 4
         || !(request.uri().startsWith("/v1/matches")
             || request.uri().startsWith("/v1/scores")

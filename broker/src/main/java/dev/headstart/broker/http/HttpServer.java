@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -55,12 +56,14 @@ public final class HttpServer implements AutoCloseable {
 
   private final EventLoopGroup eventLoops;
   private final ConnectionInitializer connections;
-  private final int port;
+  private final Channel listener;
+private final int port;
 
-  private HttpServer(EventLoopGroup eventLoops, ConnectionInitializer connections, int port) {
+  private HttpServer(EventLoopGroup eventLoops, ConnectionInitializer connections, Channel listener) {
     this.connections = connections;
     this.eventLoops = eventLoops;
-    this.port = port;
+    this.listener = listener;
+port = ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
   /** Serves {@code router} on {@code node.bind_host}; port 0 picks a free port. */
@@ -91,7 +94,7 @@ public final class HttpServer implements AutoCloseable {
           bound.cause());
     }
     return new HttpServer(
-        eventLoops, initializer, ((InetSocketAddress) bound.channel().localAddress()).getPort());
+        eventLoops, initializer, bound.channel());
   }
 
   private static int computeThreadCount(int coreCount) {
@@ -100,6 +103,25 @@ public final class HttpServer implements AutoCloseable {
 
   public int getPort() {
     return port;
+  }
+
+  /** Closes each connection after its next response, which tells the client so. */
+  public void disableKeepAlive() {
+    connections.disableKeepAlive();
+  }
+
+  /** Refuses new connections, and continues to serve the open ones. Blocks. */
+  public void closeListener() {
+    listener.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
+  }
+
+  public boolean hasConnections() {
+    return connections.hasConnections();
+  }
+
+  /** True while a request has neither its complete response nor the start of its stream. */
+  public boolean isAnswering() {
+    return connections.isAnswering();
   }
 
   /** Completes once no request that arrived before this call can be answered. */

@@ -1,5 +1,6 @@
 package dev.headstart.broker.server;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.backup.BackupService;
 import dev.headstart.broker.cluster.BrokerSampler;
@@ -152,6 +153,10 @@ public final class Broker implements AutoCloseable {
     readinessChecks.put("tenants", control::hasCurrentTenants);
     readinessChecks.put("warm-up", resources.add(WarmUp.start(config.node().warmUp()))::isFinished);
 
+    readinessChecks.put("connections", new StartUpCheck(() -> replication.isReady() && replication.getView().reachesAllNodes(), System::nanoTime));
+    AtomicBoolean isStopping = new AtomicBoolean();
+    readinessChecks.put("restart", () -> !isStopping.get());
+
     BrokerSampler sampler = replication.getSampler();
     sampler.setShardStatisticsSource(() -> shards.measureLedShards(address.id()));
     IntSupplier workerCount = () -> dispatcher.getStatistics().countResponsiveWorkers();
@@ -168,8 +173,9 @@ public final class Broker implements AutoCloseable {
     HealthRoutes.registerRoutes(router, readinessChecks);
     DashboardRoutes.registerRoutes(router);
     resources.add(control::saveHistory);
-    backups.attachServer(resources.add(HttpServer.start(config, address.port(), router, meters)));
-    resources.add(replication::handOverLeadership);
+    HttpServer server = resources.add(HttpServer.start(config, address.port(), router, meters));
+backups.attachServer(server);
+    resources.add(new GracefulStop(replication, shards.getChunkScorer(), server, isStopping));
     routes = router.getRoutes();
     var unusedRestart =
         replication

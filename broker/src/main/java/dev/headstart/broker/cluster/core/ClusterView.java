@@ -219,6 +219,15 @@ public final class ClusterView {
                             move -> move.kind() == Move.Kind.LEADERSHIP && move.toId() == selfId));
   }
 
+  /** True if no reachable broker has more workers or agents connected than this one. */
+  public boolean reachesAllNodes() {
+    Map<GroupId.Kind, Integer> ownCounts = findSample(getSelfId()).map(own -> own.health().reachableCounts()).orElse(Map.of());
+    return peers.keySet().stream()
+        .flatMap(id -> findSample(id).stream())
+        .flatMap(sample -> sample.health().reachableCounts().entrySet().stream())
+        .allMatch(count -> ownCounts.getOrDefault(count.getKey(), 0) >= count.getValue());
+  }
+
   /** Returns the replicas of {@code group} on reachable brokers, by ascending broker id. */
   public Map<Integer, ReplicaReport> collectReplicas(GroupId group) {
     Map<Integer, ReplicaReport> replicas = new TreeMap<>();

@@ -81,6 +81,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private final ShardReports reports;
   private final ReadRouter reads;
   private final LaneService lanes;
+private final ChunkScorer chunkScorer;
   private final BlockCombiners combiners;
 
   private ShardRouter(
@@ -99,7 +100,8 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     lanes =
         resources.add(
             new LaneService(context, replication, reports, new RoutedShards(leaders, shardCount)));
-    replicas =
+    chunkScorer = ChunkScorer.start(dispatcher, lanes.getChunks(), resources);
+replicas =
         resources.add(
             new LocalReplicas(
                 context,
@@ -107,7 +109,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
                 ShardPeers.create(
                     context.rpc(),
                     replication,
-                    ChunkScorer.start(dispatcher, lanes.getChunks(), resources),
+                    chunkScorer,
                     config.replication().electionTimeout()),
                 this::getOldestCommitAgeMs,
                 clock,
@@ -131,6 +133,10 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     replication.register(GroupId.Kind.SHARD, router.replicas);
     replication.register(GroupId.Kind.LANE, router.lanes);
     return router;
+  }
+
+  public ChunkScorer getChunkScorer() {
+    return chunkScorer;
   }
 
   /** Returns the statistics of the shards that broker {@code brokerId}, this one, leads. */

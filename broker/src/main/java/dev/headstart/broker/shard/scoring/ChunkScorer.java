@@ -39,6 +39,7 @@ public final class ChunkScorer {
   private final ChunkPayloads payloads;
   private final Executor remoteExecutor;
   private final LongSupplier clockNs;
+private volatile boolean isStopping;
 
   /** {@code remoteExecutor} decompresses the chunks of other brokers' calls. */
   ChunkScorer(
@@ -82,6 +83,16 @@ public final class ChunkScorer {
     return handleCall(call, listener, Runnable::run);
   }
 
+  /** Makes the leaders assign their further chunks to other brokers, if any has workers. */
+  public void declineNewChunks() {
+    isStopping = true;
+  }
+
+  /** True while a leader may still need scores of this broker. */
+  public synchronized boolean isScoring() {
+    return leaseByShard.values().stream().anyMatch(lease -> lease.chunks().hasUndeliveredScores());
+  }
+
   ChunkPayloads getPayloads() {
     return payloads;
   }
@@ -105,7 +116,7 @@ public final class ChunkScorer {
     }
     offerExecutor.execute(
         call.kind() == ScoreChunks.Kind.CANCEL ? chunks::close : chunks::offerJobs);
-    return new ScoreChunks.Answer(dispatcher.getStatistics().hasResponsiveWorker(), scores);
+    return new ScoreChunks.Answer(!isStopping && dispatcher.getStatistics().hasResponsiveWorker(), scores);
   }
 
   private HeldChunks renewLease(ScoreChunks call, long nowNs) {

@@ -83,6 +83,12 @@ final class HeldChunks {
     feeds.offerJobs(discardOffset, clockNs.getAsLong());
   }
 
+  /** True until every chunk has been scored, and its scores have been passed to the leader. */
+  synchronized boolean hasUndeliveredScores() {
+    return !unsentScores.isEmpty()
+        || jobsByEndOffset.values().stream().anyMatch(job -> job.getScoredOffset() < job.endOffset);
+  }
+
   void close() {
     feeds.close();
   }
