@@ -38,6 +38,8 @@ agents:
   count: 3
   # Holds the files of the "agent" directory, in workers.namespace.
   secret: headstart-agent
+  # How long a stopping agent waits until other agents have replaced its workers.
+  stopTimeoutSeconds: 300
   resources:
     requests: {cpu: 250m, memory: 512Mi}
     limits: {memory: 512Mi}

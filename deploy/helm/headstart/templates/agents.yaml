@@ -34,8 +34,9 @@ spec:
   serviceName: {{ $name }}
   replicas: {{ .Values.agents.count }}
   podManagementPolicy: Parallel
-  # Leaves a cold start between two restarts of a rolling update.
-  minReadySeconds: 60
+  updateStrategy: {type: RollingUpdate}
+  # An agent has no readiness probe. In this time it has connected, or exited with the reason.
+  minReadySeconds: 20
   selector: {matchLabels: {{ include "headstart.labels" $agent }}}
   volumeClaimTemplates:
     - {{- include "headstart.volumeClaim" .Values.agents.storage | nindent 6 }}
@@ -45,6 +46,8 @@ spec:
       annotations: {checksum/workers: {{ list (include "headstart.workerPod" .) .Values.config.worker .Values.config.agent .Values.config.provisioner | toJson | sha256sum | quote }}}
     spec:
       serviceAccountName: {{ $name }}
+      # After agent.stop_timeout, the agent still has to delete its remaining workers' pods.
+      terminationGracePeriodSeconds: {{ add (int .Values.agents.stopTimeoutSeconds) 30 }}
       {{- include "headstart.podFields" $agent | nindent 6 }}
       affinity:
         podAntiAffinity:
@@ -57,7 +60,8 @@ spec:
         - {{- include "headstart.containerFields" $agent | nindent 10 }}
             - --data-dir=/var/lib/headstart/agent
             - --set=agent.id=$(POD_NAME)
-            {{- /* Independent of max_workers, since a change here restarts the agents and ends their workers. */}}
+            - --set=agent.stop_timeout={{ int .Values.agents.stopTimeoutSeconds }}s
+            {{- /* Independent of max_workers, since a change here restarts the agents and replaces their workers. */}}
             - --set=agent.slots={{ int ((.Values.config.agent | default dict).slots | default 4096) }}
             - --set=provisioner.kubernetes.pod_template=/etc/headstart/config/worker-pod.json
             - --set=provisioner.kubernetes.service_account_directory=/var/run/secrets/kubernetes.io/serviceaccount

@@ -28,6 +28,9 @@ spec:
   replicas: {{ .Values.brokers.count }}
   # No broker becomes ready alone.
   podManagementPolicy: Parallel
+  updateStrategy: {type: RollingUpdate}
+  # Clients return to a ready broker, and its standby controller measures the load, before the next one stops.
+  minReadySeconds: 10
   selector: {matchLabels: {{ include "headstart.labels" $broker }}}
   volumeClaimTemplates:
     - {{- include "headstart.volumeClaim" .Values.brokers.storage | nindent 6 }}
@@ -36,6 +39,7 @@ spec:
       labels: {{ include "headstart.labels" $broker }}
       annotations: {checksum/config: {{ include "headstart.config" . | sha256sum | quote }}}
     spec:
+      terminationGracePeriodSeconds: 30
       {{- include "headstart.podFields" $broker | nindent 6 }}
       affinity:
         podAntiAffinity:
@@ -49,6 +53,8 @@ spec:
             - --set=node.bind_host={{ .Values.brokers.bindHost }}
             - --set=node.machine_id=$(NODE_NAME)
           ports: [{name: https, containerPort: {{ .Values.brokers.port }}}]
+          # A Service or an ingress stops sending connections only some seconds after the pod's deletion.
+          lifecycle: {preStop: {sleep: {seconds: 5}}}
           startupProbe:
             httpGet: {scheme: HTTPS, port: https, path: /healthz}
             periodSeconds: 1

@@ -257,6 +257,34 @@ class HelmChartTest {
   }
 
   @Test
+  void upgradeRestartsEveryPodWithoutLosingTheMajorityOrTheWorkers() throws Exception {
+    sendKickoff();
+    waitForStatus("the reserve is complete", status -> status.fleet().reserveComplete() && status.workers().starting() == 0);
+    List<JsonNode> oldBrokers = listPods("broker");
+    List<JsonNode> oldAgents = listPods("agent");
+    long workerCount = countReadyPods("worker");
+
+    String chart = Path.of("../deploy/helm/headstart").toAbsolutePath().toString();
+    controlPlane
+        .runClient("helm", "upgrade", "headstart", chart, "--namespace=headstart", "--values=values.yaml", "--set=image=registry.invalid/headstart:next")
+        .requireOutput();
+
+    for (Map.Entry<String, List<JsonNode>> old : Map.of("broker", oldBrokers, "agent", oldAgents).entrySet()) {
+      waitUntil(
+          "every " + old.getKey() + " pod is replaced",
+          () -> {
+            assertThat(countReadyPods("broker")).isGreaterThanOrEqualTo(2);
+            assertThat(countReadyPods("worker")).isGreaterThanOrEqualTo(workerCount);
+            return areReplaced(old.getValue(), old.getKey()) && countReadyPods(old.getKey()) == old.getValue().size();
+          });
+    }
+    sendAndVerifyMessages(500);
+    assertThat(listPods("worker"))
+        .filteredOn(HelmChartTest::isReady)
+        .allMatch(pod -> pod.at("/spec/containers/0/image").asText().endsWith(":next"));
+  }
+
+  @Test
   void disruptionBudgetAllowsOneBrokerEviction() throws Exception {
     waitUntil("the first eviction is allowed", () -> evictBroker(0).exitCode() == 0);
     assertThat(evictBroker(1).errors()).contains("disruption budget");
@@ -373,6 +401,10 @@ class HelmChartTest {
         .path("items")
         .valueStream()
         .toList();
+  }
+
+  private long countReadyPods(String component) throws IOException {
+    return listPods(component).stream().filter(HelmChartTest::isReady).count();
   }
 
   private List<JsonNode> listWorkersWithCpu(String cpu) throws IOException {

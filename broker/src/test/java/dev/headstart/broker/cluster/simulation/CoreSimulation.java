@@ -1,5 +1,6 @@
 package dev.headstart.broker.cluster.simulation;
 
+import dev.headstart.core.version.VersionRange;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -53,6 +54,7 @@ final class CoreSimulation {
   final Deployment deployment;
   final int meanLeaderStepCount;
   final SimulatedNetwork network;
+final Map<Integer, VersionRange> releasesById = new HashMap<>();
   final Map<GroupId, GroupHistory> histories = new LinkedHashMap<>();
 
   private final long seed;
@@ -728,7 +730,7 @@ final class CoreSimulation {
     return false;
   }
 
-  private boolean isSettled() {
+  boolean isSettled() {
     for (GroupId group : histories.keySet()) {
       List<Integer> voterIds =
           isRetired(group) ? List.of() : histories.get(group).getLatestCommit().voters.getAllIds();
@@ -756,7 +758,15 @@ final class CoreSimulation {
     return histories.values().stream().mapToInt(GroupHistory::getCompletedMoveCount).sum();
   }
 
-  private void crashBroker(int id) {
+  VersionRange getRelease(int id) {
+    return releasesById.getOrDefault(id, RollingUpgradeSimulation.OLD_RELEASE);
+  }
+
+  List<SimulatedBroker> listBrokers() {
+    return List.of(brokers);
+  }
+
+  void crashBroker(int id) {
     startBroker(id, brokers[id].host, stopBroker(brokers[id]));
   }
 
@@ -769,7 +779,7 @@ final class CoreSimulation {
     return mix.drawVariant(Variant.REBOOTS) ? storage.withMemory(Memory.EMPTY) : storage;
   }
 
-  private void startBroker(int id, int host, Storage storage) {
+  void startBroker(int id, int host, Storage storage) {
     ClusterConfig config =
         new ClusterConfig(
             addresses.stream()

@@ -1,5 +1,6 @@
 package dev.headstart.broker.cluster.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
@@ -99,6 +100,20 @@ class CoreSimulationTest {
                 seed ->
                     new Deployment(5 + (int) (seed % 3), false, seed % 8 < 4, 3, Change.RESIZE)))
         .isGreaterThan(SEED_COUNT / 4);
+  }
+
+  @Test
+  void keepsEveryInvariantThroughARollingUpgrade() {
+    int refusedStartCount =
+        LongStream.range(0, SEED_COUNT).parallel().mapToInt(seed -> new RollingUpgradeSimulation(seed, false).run()).sum();
+
+    assertThat(refusedStartCount).as("refused rollbacks").isGreaterThan(SEED_COUNT);
+  }
+
+  @Test
+  void findsAVersionThatIsActiveBeforeEveryBrokerHasSavedIt() {
+    assertThatThrownBy(() -> LongStream.range(0, SEED_COUNT).forEach(seed -> new RollingUpgradeSimulation(seed, true).run()))
+        .hasMessageStartingWith("EveryBrokerReadsTheWrittenVersion is violated");
   }
 
   @ParameterizedTest

@@ -118,7 +118,7 @@ final class SimulatedBroker {
             config,
             CoreSimulation.REPLICATION,
             address,
-            VersionRange.getSupported(),
+            simulation.getRelease(id),
             savedTopology,
             savedRecord,
             promises.inheritPromises(id, savedTopology, rememberedTopology, savedRecord),
