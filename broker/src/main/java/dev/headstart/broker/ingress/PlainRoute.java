@@ -1,5 +1,7 @@
 package dev.headstart.broker.ingress;
 
+import dev.headstart.broker.shard.ShardService;
+import dev.headstart.core.version.VersionedFeature;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
@@ -20,13 +22,15 @@ final class PlainRoute implements RouteHandler {
   private static final int MAX_KEY_BYTES = 1024;
 
   private final LimitsConfig limits;
-  private final int shardCount;
+  private final ShardService shards;
+private final int shardCount;
   private final BatchIntake intake;
   private final RequestSlots slots;
 
-  PlainRoute(LimitsConfig limits, int shardCount, BatchIntake intake) {
+  PlainRoute(LimitsConfig limits, ShardService shards, BatchIntake intake) {
     this.limits = limits;
-    this.shardCount = shardCount;
+    this.shards = shards;
+shardCount = shards.getShardCount();
     this.intake = intake;
     slots = new RequestSlots(shardCount);
   }
@@ -97,6 +101,16 @@ final class PlainRoute implements RouteHandler {
     }
   }
 
+  private void requireKeySupport() {
+    if (!VersionedFeature.IDEMPOTENCY_KEYS.isActiveIn(shards.getClusterVersion())) {
+      throw shards.findTimelineId().isEmpty()
+          ? ApiException.ofUnavailable("this broker has not joined a cluster yet")
+          : new ApiException(
+              501,
+              "%s needs cluster version %d; run 'headstart upgrade finalize'".formatted(KEY_HEADER, VersionedFeature.IDEMPOTENCY_KEYS.getClusterVersion()));
+    }
+  }
+
   private static boolean skipsInvalidLines(ApiRequest request) {
     String policy = request.getQueryParameter("invalid").orElse("fail");
     if (!policy.equals("skip") && !policy.equals("fail")) {
@@ -106,14 +120,15 @@ final class PlainRoute implements RouteHandler {
   }
 
   /** The IETF draft puts the key in quotes, and most clients do not. Both mean the same key. */
-  private static Optional<String> findKeyId(ApiRequest request) {
+  private Optional<String> findKeyId(ApiRequest request) {
     List<String> values = request.listHeaderValues(KEY_HEADER);
     if (values.isEmpty()) {
       return Optional.empty();
     } else if (values.size() > 1) {
       throw new ApiException(400, "the header " + KEY_HEADER + " is given more than once");
     }
-    String value = values.get(0);
+    requireKeySupport();
+String value = values.get(0);
     boolean isQuoted = value.length() >= 2 && value.startsWith("\"") && value.endsWith("\"");
     String key = isQuoted ? value.substring(1, value.length() - 1) : value;
     if (key.isEmpty() || key.length() > MAX_KEY_BYTES) {

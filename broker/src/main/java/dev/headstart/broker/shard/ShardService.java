@@ -161,6 +161,9 @@ public interface ShardService {
    */
   Optional<String> findTimelineId();
 
+  /** Returns the cluster version whose features requests may use. */
+  int getClusterVersion();
+
   /** Returns whether a group needs a broker with less than {@code storage.min_free_disk} free. */
   boolean isDiskFull();
 

@@ -1,5 +1,6 @@
 package dev.headstart.broker.http;
 
+import dev.headstart.core.version.VersionRange;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -254,6 +255,11 @@ public final class InMemoryShards implements ShardService {
   }
 
   @Override
+public int getClusterVersion() {
+return VersionRange.getSupported().max();
+}
+
+@Override
   public Optional<String> findTimelineId() {
     return hasJoined ? Optional.of(timelineId) : Optional.empty();
   }

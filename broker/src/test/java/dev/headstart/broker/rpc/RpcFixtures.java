@@ -1,5 +1,7 @@
 package dev.headstart.broker.rpc;
 
+import dev.headstart.core.version.VersionRange;
+import dev.headstart.core.version.ClusterVersion;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
@@ -36,6 +38,6 @@ public final class RpcFixtures {
             clusterId,
             Incarnation.createUnclaimed(rpc.getAddress().id()),
             List.of(),
-            Stream.of(brokers).map(PeerRpc::getAddress).toList()));
+            Stream.of(brokers).map(PeerRpc::getAddress).toList(), /* legacyMachineIds= */ false, ClusterVersion.of(VersionRange.getSupported().max())));
   }
 }

@@ -9,14 +9,14 @@ public record VersionRange(int min, int max) {
   public static final int FIRST_ROLLING_VERSION = 3;
 
   /** The newest version of release 0.5, which data of the releases before it gets at once. */
-  public static final int MIGRATED_DATA_VERSION = 3;
+  public static final int MIGRATED_DATA_VERSION = 4;
 
   /**
    * Returns this release's versions. They must include the previous release's newest, and a change
    * of any format needs a new one (CONTRIBUTING.md).
    */
   public static VersionRange getSupported() {
-    return new VersionRange(FIRST_ROLLING_VERSION, 3);
+    return new VersionRange(FIRST_ROLLING_VERSION, 4);
   }
 
   public boolean contains(int version) {

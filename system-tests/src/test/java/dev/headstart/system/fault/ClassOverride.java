@@ -1,5 +1,6 @@
 package dev.headstart.system.fault;
 
+import dev.headstart.core.version.VersionRange;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +34,10 @@ public enum ClassOverride {
       "dev.headstart.broker.shard.state.ProducerTable", "findRetryResult", NoRetryResult.class),
   /** A planted bug: an agent accepts every command. */
   NO_FENCING(AgentCore.class.getName(), "advanceFence", NoRejection.class),
+  /** The release before the newest cluster version, whose decoders refuse that version's formats. */
+  PREVIOUS_RELEASE(VersionRange.class.getName(), "getSupported", WithoutNewestVersion.class),
+  /** A release that has dropped all of this one's cluster versions. */
+  DISTANT_RELEASE(VersionRange.class.getName(), "getSupported", OnlyLaterVersions.class),
   /** A network fault: after an epoch's first command, the previous command arrives again. */
   DELAYED_COMMAND(AgentCore.class.getName(), "onCommand", CommandRedelivery.class);
 
@@ -92,6 +97,20 @@ public enum ClassOverride {
     @Advice.OnMethodExit
     static void replaceResult(@Advice.Return(readOnly = false) Optional<Registration> result) {
       result = Optional.empty();
+    }
+  }
+
+  static final class WithoutNewestVersion {
+    @Advice.OnMethodExit
+    static void replaceResult(@Advice.Return(readOnly = false) VersionRange result) {
+      result = new VersionRange(result.min(), result.max() - 1);
+    }
+  }
+
+  static final class OnlyLaterVersions {
+    @Advice.OnMethodExit
+    static void replaceResult(@Advice.Return(readOnly = false) VersionRange result) {
+      result = new VersionRange(result.max() + 1, result.max() + 2);
     }
   }
 

@@ -34,16 +34,19 @@ final class RecordedCluster implements AutoCloseable {
   RecordedCluster(String name, HeadstartConfig config, int brokerCount, ClassOverride... overrides)
       throws Exception {
     this.name = name;
-    Path classDirectory =
-        Files.createTempDirectory(Path.of("target"), "overrides-").toAbsolutePath();
-    ClassOverride.writeClasses(List.of(overrides), classDirectory);
-    // Nodes inherit this property whenever they start. This JVM's own classes do not change.
-    System.setProperty(
-        CLASS_PATH_PROPERTY, classDirectory + File.pathSeparator + ORIGINAL_CLASS_PATH);
+    overrideClasses(overrides);
     cluster = TestCluster.start(name, config, brokerCount);
     recorder =
         new LoadRecorder(
             cluster.getNodes().getUrls(), config.cluster().shards(), PRODUCER_COUNT, BASELINE_RATE);
+  }
+
+  /** Applies {@code overrides}, and no others, to the nodes that start from now on. */
+  static void overrideClasses(ClassOverride... overrides) throws Exception {
+    Path classDirectory = Files.createTempDirectory(Path.of("target"), "overrides-").toAbsolutePath();
+    ClassOverride.writeClasses(List.of(overrides), classDirectory);
+    // Nodes inherit this property whenever they start. This JVM's own classes do not change.
+    System.setProperty(CLASS_PATH_PROPERTY, classDirectory + File.pathSeparator + ORIGINAL_CLASS_PATH);
   }
 
   static void sendSignal(String signal, long pid) throws Exception {

@@ -1,5 +1,8 @@
 package dev.headstart.broker.shard.leader;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import dev.headstart.core.version.VersionRange;
+import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.rpc.ClusterTimeSource;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.KeySource;
@@ -123,6 +126,11 @@ public final class ShardLeader implements AutoCloseable {
 
   /** Returns the command's result after its commit. After a failure the outcome is unknown. */
   public CompletableFuture<Registration> submit(ShardCommand proposal) {
+    // The sender has heard of a finalization before this broker, and retries.
+    int version = entryVersion.getAsInt();
+    if (version < VersionRange.getSupported().max() && version < CommandVersions.getRequiredVersion(proposal)) {
+      return failedFuture(new ShardUnavailableException(group.getId() + " still has cluster version " + version));
+    }
     ShardCommand command =
         proposal instanceof ShardCommand.DelayedAppend delayed ? delayed.append() : proposal;
     if (command instanceof ShardCommand.Register register) {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.routing;
 
+import java.util.function.IntSupplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -82,12 +83,14 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private final ReadRouter reads;
   private final LaneService lanes;
 private final ChunkScorer chunkScorer;
+private final IntSupplier clusterVersion;
   private final BlockCombiners combiners;
 
   private ShardRouter(
       BrokerContext context, Replication replication, ShardReports reports, Dispatcher dispatcher) {
     HeadstartConfig config = context.config();
     tenants = context.tenants()::get;
+clusterVersion = context::getClusterVersion;
     shardCount = config.cluster().shards();
     clock = resources.add(ClusterClock.start(context.rpc(), System::currentTimeMillis));
     pauses = new PauseDetector(config.storage());
@@ -135,7 +138,12 @@ replicas =
     return router;
   }
 
-  public ChunkScorer getChunkScorer() {
+  @Override
+public int getClusterVersion() {
+return clusterVersion.getAsInt();
+}
+
+public ChunkScorer getChunkScorer() {
     return chunkScorer;
   }
 

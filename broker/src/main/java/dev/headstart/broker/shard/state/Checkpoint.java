@@ -83,6 +83,11 @@ final class Checkpoint {
       addDeferredContent(section, () -> encodeContent(encoder));
     }
 
+    /** Removes the sections of later versions, whose parts still have their initial state. */
+    void restrictToVersion(int clusterVersion) {
+      encodersBySection.keySet().removeIf(section -> !section.existsIn(clusterVersion));
+    }
+
     byte[] encode() {
       BinaryWriter writer = new BinaryWriter(4096);
       writer.writeByte(FORMAT_VERSION);

@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.core.version.VersionedFeature;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.core.io.CorruptDataException;
 
 /**
@@ -48,24 +50,35 @@ enum CheckpointSection {
   INCOMPLETE_REQUESTS(66),
   REQUEST_EVICTIONS(67),
   REFUSED_REQUESTS(68),
-  IDEMPOTENCY_KEYS(69);
+  IDEMPOTENCY_KEYS(69, VersionedFeature.IDEMPOTENCY_KEYS.getClusterVersion());
 
   private final int id;
+private final int clusterVersion;
 
   CheckpointSection(int id) {
+    this(id, 0);
+  }
+
+  /** Only a shard that has reached {@code clusterVersion} writes the section. */
+  CheckpointSection(int id, int clusterVersion) {
     this.id = id;
+    this.clusterVersion = clusterVersion;
   }
 
   static CheckpointSection fromId(int id) {
     for (CheckpointSection section : values()) {
-      if (section.id == id) {
+      if (section.id == id && section.existsIn(VersionRange.getSupported().max())) {
         return section;
       }
     }
     throw new CorruptDataException("unknown shard checkpoint section " + id);
   }
 
-  int getId() {
+  boolean existsIn(int activeVersion) {
+return clusterVersion <= activeVersion;
+}
+
+int getId() {
     return id;
   }
 }

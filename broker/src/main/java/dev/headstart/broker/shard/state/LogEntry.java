@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.core.version.VersionedFeature;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.StorageConfig;
@@ -129,7 +130,8 @@ public record LogEntry(
     BinaryReader reader = new BinaryReader(bytes);
     int version = reader.readVersion("a shard log entry", MIN_FORMAT_VERSION, FORMAT_VERSION);
     int clusterVersion = version < 6 ? 0 : readClusterVersion(reader);
-    long clockMs = reader.readLong();
+    boolean hasKeys = VersionedFeature.IDEMPOTENCY_KEYS.isActiveIn(clusterVersion);
+long clockMs = reader.readLong();
     long producerClockMs = version == 2 ? clockMs : reader.readLong();
     long outageMs = version < 5 ? 0 : reader.readLong();
     if (version == 5) {
@@ -153,8 +155,8 @@ public record LogEntry(
             reader.readInt(),
             version == 2 ? Integer.MAX_VALUE : reader.readInt(),
             version < 4 ? 0 : reader.readLong(),
-            version < 6 ? 0 : reader.readLong(),
-            version < 6 ? 0 : reader.readInt(),
+            hasKeys ? reader.readLong() : 0,
+            hasKeys ? reader.readInt() : 0,
             version < 6 ? SeriesSettings.DEFAULTS : SeriesSettings.readFrom(reader)),
         reader.readList(ShardCommand::readFrom));
   }
@@ -190,8 +192,10 @@ public record LogEntry(
     writer.writeInt(settings.maxProducers());
     writer.writeInt(settings.maxResidentProducers());
     writer.writeLong(settings.seriesRetentionMs());
-    writer.writeLong(settings.idempotencyWindowMs());
+    if (VersionedFeature.IDEMPOTENCY_KEYS.isActiveIn(clusterVersion)) {
+writer.writeLong(settings.idempotencyWindowMs());
     writer.writeInt(settings.maxIdempotencyKeys());
+    }
     settings.series().writeTo(writer);
     writer.writeList(commands, ShardCommand::writeTo);
     return writer.toByteArray();

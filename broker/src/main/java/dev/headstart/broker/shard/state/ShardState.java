@@ -143,7 +143,8 @@ public final class ShardState {
     corrections.captureState(checkpoint);
     logs.captureState(checkpoint);
     checkpoint.addDeferredContent(CheckpointSection.MATCH_INDEX, matchIndex.captureRanges());
-    List<StateSnapshot.FilePrefix> files = logs.listFilesForSnapshot();
+    checkpoint.restrictToVersion(clusterVersion);
+List<StateSnapshot.FilePrefix> files = logs.listFilesForSnapshot();
     return () -> new StateSnapshot(checkpoint.encode(), files);
   }
 
