@@ -81,7 +81,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private boolean responseWritten;
   private boolean keepAlive;
   private boolean holdsStreamPermit;
-private volatile boolean isAnswering;
+  private volatile boolean isAnswering;
 
   // The tenant of the request being served, and the one for which this connection counts.
   private @Nullable String requestTenant;
@@ -98,7 +98,9 @@ private volatile boolean isAnswering;
     return request == null && pipelined.isEmpty();
   }
 
-  /** True from a request's head until its response is written, or its stream begins. Thread-safe. */
+  /**
+   * True from a request's head until its response is written, or its stream begins. Thread-safe.
+   */
   boolean isAnswering() {
     return isAnswering;
   }
@@ -152,8 +154,8 @@ private volatile boolean isAnswering;
     try {
       if (message instanceof HttpRequest head) {
         request = head;
-isAnswering = true;
-keepAlive = settings.keepAlive().test(head) && HttpUtil.isKeepAlive(head);
+        isAnswering = true;
+        keepAlive = settings.keepAlive().test(head) && HttpUtil.isKeepAlive(head);
         scheduleTimeout(settings.requestTimeout());
       }
       if (message.decoderResult().isFailure()) {
@@ -285,7 +287,7 @@ keepAlive = settings.keepAlive().test(head) && HttpUtil.isKeepAlive(head);
       return;
     }
     holdsStreamPermit = true;
-isAnswering = false;
+    isAnswering = false;
     writeResponse(response, () -> {}, this::releaseStreamPermit);
     if (!channel.isActive()) {
       releaseStreamPermit();
@@ -338,8 +340,8 @@ isAnswering = false;
   private void writeResponse(
       ApiResponse response, Runnable progressListener, Runnable writeListener) {
     settings.statusListener().accept(response.getStatus());
-// The broker may have begun to stop since the request arrived.
-keepAlive &= settings.keepAlive().test(requireNonNull(request));
+    // The broker may have begun to stop since the request arrived.
+    keepAlive &= settings.keepAlive().test(requireNonNull(request));
     writer =
         new ResponseWriter(
             channel,
@@ -364,7 +366,7 @@ keepAlive &= settings.keepAlive().test(requireNonNull(request));
       return;
     }
     isAnswering = false;
-request = null;
+    request = null;
     writer = null;
     requestReceived = false;
     responseWritten = false;

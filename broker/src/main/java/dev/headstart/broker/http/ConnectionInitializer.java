@@ -58,7 +58,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private final Optional<CorsConfig> cors;
   private final Settings normalSettings;
   private final Settings excessSettings;
-private volatile boolean isKeepAliveEnabled = true;
+  private volatile boolean isKeepAliveEnabled = true;
 
   ConnectionInitializer(
       HeadstartConfig config, HttpRouter router, PauseDetector pauses, MeterRegistry meters) {
@@ -185,9 +185,9 @@ private volatile boolean isKeepAliveEnabled = true;
    * hold its connection indefinitely. The last quarter of the connections is left to producers.
    */
   private boolean mayKeepAlive(HttpRequest request) {
-if (!isKeepAliveEnabled) {
-return false;
-}
+    if (!isKeepAliveEnabled) {
+      return false;
+    }
     return connectionCount.get() <= maxConnections - maxConnections / 4
         || !(request.uri().startsWith("/v1/matches")
             || request.uri().startsWith("/v1/scores")

@@ -57,13 +57,14 @@ public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final ConnectionInitializer connections;
   private final Channel listener;
-private final int port;
+  private final int port;
 
-  private HttpServer(EventLoopGroup eventLoops, ConnectionInitializer connections, Channel listener) {
+  private HttpServer(
+      EventLoopGroup eventLoops, ConnectionInitializer connections, Channel listener) {
     this.connections = connections;
     this.eventLoops = eventLoops;
     this.listener = listener;
-port = ((InetSocketAddress) listener.localAddress()).getPort();
+    port = ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
   /** Serves {@code router} on {@code node.bind_host}; port 0 picks a free port. */
@@ -93,8 +94,7 @@ port = ((InetSocketAddress) listener.localAddress()).getPort();
           "cannot serve HTTP on " + host + ":" + port + ": " + bound.cause().getMessage(),
           bound.cause());
     }
-    return new HttpServer(
-        eventLoops, initializer, bound.channel());
+    return new HttpServer(eventLoops, initializer, bound.channel());
   }
 
   private static int computeThreadCount(int coreCount) {

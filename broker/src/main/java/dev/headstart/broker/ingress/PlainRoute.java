@@ -1,14 +1,14 @@
 package dev.headstart.broker.ingress;
 
-import dev.headstart.broker.shard.ShardService;
-import dev.headstart.core.version.VersionedFeature;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.RouteHandler;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.RequestIds;
+import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.LimitsConfig;
+import dev.headstart.core.version.VersionedFeature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,14 +23,14 @@ final class PlainRoute implements RouteHandler {
 
   private final LimitsConfig limits;
   private final ShardService shards;
-private final int shardCount;
+  private final int shardCount;
   private final BatchIntake intake;
   private final RequestSlots slots;
 
   PlainRoute(LimitsConfig limits, ShardService shards, BatchIntake intake) {
     this.limits = limits;
     this.shards = shards;
-shardCount = shards.getShardCount();
+    shardCount = shards.getShardCount();
     this.intake = intake;
     slots = new RequestSlots(shardCount);
   }
@@ -107,7 +107,8 @@ shardCount = shards.getShardCount();
           ? ApiException.ofUnavailable("this broker has not joined a cluster yet")
           : new ApiException(
               501,
-              "%s needs cluster version %d; run 'headstart upgrade finalize'".formatted(KEY_HEADER, VersionedFeature.IDEMPOTENCY_KEYS.getClusterVersion()));
+              "%s needs cluster version %d; run 'headstart upgrade finalize'"
+                  .formatted(KEY_HEADER, VersionedFeature.IDEMPOTENCY_KEYS.getClusterVersion()));
     }
   }
 
@@ -128,7 +129,7 @@ shardCount = shards.getShardCount();
       throw new ApiException(400, "the header " + KEY_HEADER + " is given more than once");
     }
     requireKeySupport();
-String value = values.get(0);
+    String value = values.get(0);
     boolean isQuoted = value.length() >= 2 && value.startsWith("\"") && value.endsWith("\"");
     String key = isQuoted ? value.substring(1, value.length() - 1) : value;
     if (key.isEmpty() || key.length() > MAX_KEY_BYTES) {

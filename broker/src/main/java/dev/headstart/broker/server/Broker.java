@@ -1,6 +1,5 @@
 package dev.headstart.broker.server;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.backup.BackupService;
 import dev.headstart.broker.cluster.BrokerSampler;
@@ -42,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
@@ -153,7 +153,11 @@ public final class Broker implements AutoCloseable {
     readinessChecks.put("tenants", control::hasCurrentTenants);
     readinessChecks.put("warm-up", resources.add(WarmUp.start(config.node().warmUp()))::isFinished);
 
-    readinessChecks.put("connections", new StartUpCheck(() -> replication.isReady() && replication.getView().reachesAllNodes(), System::nanoTime));
+    readinessChecks.put(
+        "connections",
+        new StartUpCheck(
+            () -> replication.isReady() && replication.getView().reachesAllNodes(),
+            System::nanoTime));
     AtomicBoolean isStopping = new AtomicBoolean();
     readinessChecks.put("restart", () -> !isStopping.get());
 
@@ -174,7 +178,7 @@ public final class Broker implements AutoCloseable {
     DashboardRoutes.registerRoutes(router);
     resources.add(control::saveHistory);
     HttpServer server = resources.add(HttpServer.start(config, address.port(), router, meters));
-backups.attachServer(server);
+    backups.attachServer(server);
     resources.add(new GracefulStop(replication, shards.getChunkScorer(), server, isStopping));
     routes = router.getRoutes();
     var unusedRestart =

@@ -1,13 +1,15 @@
 package dev.headstart.broker.server;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-import dev.headstart.broker.cluster.ClusterService;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.headstart.broker.shard.scoring.ChunkScorer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.headstart.broker.cluster.ClusterService;
 import dev.headstart.broker.http.HttpServer;
+import dev.headstart.broker.shard.scoring.ChunkScorer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+
 /**
  * Moves a broker's leaderships, scoring and clients to the other brokers, before any subsystem
  * closes. See journal/rolling-upgrades.md.
@@ -30,7 +32,8 @@ final class GracefulStop implements AutoCloseable {
   private final AtomicBoolean isStopping;
 
   /** {@code isStopping} must fail the readiness check once it is set. */
-  GracefulStop(ClusterService cluster, ChunkScorer scorer, HttpServer server, AtomicBoolean isStopping) {
+  GracefulStop(
+      ClusterService cluster, ChunkScorer scorer, HttpServer server, AtomicBoolean isStopping) {
     this.cluster = cluster;
     this.scorer = scorer;
     this.server = server;

@@ -1,8 +1,10 @@
 package dev.headstart.broker.server;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import static java.util.concurrent.TimeUnit.SECONDS;
+
 /**
  * Keeps a started broker from being ready until it could take over another's work. Workers and
  * agents reconnect within about a second, but not together. Thread-safe.
@@ -25,7 +27,8 @@ final class StartUpCheck implements BooleanSupplier {
   /** Stays true once it has been, because the counts of nodes differ whenever the fleet changes. */
   @Override
   public boolean getAsBoolean() {
-    if (!isFinished && (clockNs.getAsLong() - startNs >= TIMEOUT_NS || reachesAllNodes.getAsBoolean())) {
+    if (!isFinished
+        && (clockNs.getAsLong() - startNs >= TIMEOUT_NS || reachesAllNodes.getAsBoolean())) {
       isFinished = true;
     }
     return isFinished;

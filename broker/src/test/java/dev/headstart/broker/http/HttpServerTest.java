@@ -58,6 +58,23 @@ class HttpServerTest {
     server = startServer(CONFIG.with(key, value));
   }
 
+  @Test
+  void stoppingServerAnswersAPendingRequestAndAnnouncesTheEndOfItsConnection() throws Exception {
+    try (RawConnection connection = server.openConnection()) {
+      connection.sendText("PUT /deferred HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n");
+      TestServer.waitUntil(server.server::isAnswering);
+
+      server.server.disableKeepAlive();
+      server.server.closeListener();
+      deferred.complete(ApiResponse.ofJson(Map.of()));
+
+      assertThat(connection.readUntilClosed())
+          .startsWith("HTTP/1.1 200")
+          .containsIgnoringCase("connection: close");
+      TestServer.waitUntil(() -> !server.server.isAnswering());
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "page.example:7400, 403",

@@ -1,6 +1,5 @@
 package dev.headstart.broker.http;
 
-import dev.headstart.core.version.VersionRange;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -31,6 +30,7 @@ import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.TimeLookup;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.record.ScoredRecords;
+import dev.headstart.core.version.VersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -255,11 +255,11 @@ public final class InMemoryShards implements ShardService {
   }
 
   @Override
-public int getClusterVersion() {
-return VersionRange.getSupported().max();
-}
+  public int getClusterVersion() {
+    return VersionRange.getSupported().max();
+  }
 
-@Override
+  @Override
   public Optional<String> findTimelineId() {
     return hasJoined ? Optional.of(timelineId) : Optional.empty();
   }

@@ -26,7 +26,7 @@ public final class TestServer implements AutoCloseable {
   public final HttpRouter router = new HttpRouter();
   public final MeterRegistry meters = new SimpleMeterRegistry();
   private final HttpClient client = HttpClient.newHttpClient();
-  private final HttpServer server;
+  final HttpServer server;
 
   public TestServer(HeadstartConfig config) {
     server = HttpServer.start(config, 0, router, meters);

@@ -1,12 +1,13 @@
 package dev.headstart.broker.rpc;
 
-import dev.headstart.core.version.VersionRange;
-import dev.headstart.core.version.ClusterVersion;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.net.Incarnation;
+import dev.headstart.core.version.ClusterVersion;
+import dev.headstart.core.version.VersionRange;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
@@ -38,6 +39,9 @@ public final class RpcFixtures {
             clusterId,
             Incarnation.createUnclaimed(rpc.getAddress().id()),
             List.of(),
-            Stream.of(brokers).map(PeerRpc::getAddress).toList(), /* legacyMachineIds= */ false, ClusterVersion.of(VersionRange.getSupported().max())));
+            Stream.of(brokers).map(PeerRpc::getAddress).toList(),
+            /* legacyMachineIds= */ false,
+            ClusterVersion.of(VersionRange.getSupported().max()),
+            Set.of()));
   }
 }

@@ -6,6 +6,7 @@ import dev.headstart.cli.client.ClientOptions;
 import dev.headstart.client.Role;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.control.AgentList;
+import dev.headstart.core.control.AgentReport;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.time.Duration;
@@ -67,6 +68,8 @@ public final class AgentsCommand {
                 : "agent %s keeps its workers: %s. Add an agent, or pass --force"
                     .formatted(id, agent.drainRefusal()));
       } else if (agent.getWorkerCount() == 0) {
+        // The next command may ask a broker that has not had the other agents' latest reports.
+        Thread.sleep(AgentReport.INTERVAL.toMillis());
         System.out.println("Agent " + id + " has no workers, and gets none until it restarts.");
         return;
       } else if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(admin.timeout) >= 0) {

@@ -8,6 +8,8 @@ enum Target {
   CONTRACT,
   /** The contract, with no stall of 250 ms. */
   HANDOFF,
+  /** No message is late or refused. */
+  NO_HARM,
   /** The contract, and a new controller reports the alert within 2 s. */
   TAKEOVER,
   /** 99% of acknowledged messages are on time, and no shard stalls for the 2 s deadline. */
@@ -26,6 +28,7 @@ enum Target {
       case SAFETY -> true;
       case CONTRACT -> figures.offeredOnTimeShare() >= ON_TIME_SHARE && figures.stallMs() < 1000;
       case HANDOFF -> CONTRACT.isMet(figures, ceiling) && figures.stallMs() < 250;
+      case NO_HARM -> figures.offeredOnTimeShare() >= 1 && figures.refusedByReason().isEmpty();
       case TAKEOVER ->
           CONTRACT.isMet(figures, ceiling)
               && figures.takeoverMs().filter(delayMs -> delayMs <= 2000).isPresent();

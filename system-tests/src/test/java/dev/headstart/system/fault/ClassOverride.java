@@ -1,6 +1,5 @@
 package dev.headstart.system.fault;
 
-import dev.headstart.core.version.VersionRange;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.worker.agent.AgentCore;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,7 +34,9 @@ public enum ClassOverride {
       "dev.headstart.broker.shard.state.ProducerTable", "findRetryResult", NoRetryResult.class),
   /** A planted bug: an agent accepts every command. */
   NO_FENCING(AgentCore.class.getName(), "advanceFence", NoRejection.class),
-  /** The release before the newest cluster version, whose decoders refuse that version's formats. */
+  /**
+   * The release before the newest cluster version, whose decoders refuse that version's formats.
+   */
   PREVIOUS_RELEASE(VersionRange.class.getName(), "getSupported", WithoutNewestVersion.class),
   /** A release that has dropped all of this one's cluster versions. */
   DISTANT_RELEASE(VersionRange.class.getName(), "getSupported", OnlyLaterVersions.class),

@@ -43,10 +43,12 @@ final class RecordedCluster implements AutoCloseable {
 
   /** Applies {@code overrides}, and no others, to the nodes that start from now on. */
   static void overrideClasses(ClassOverride... overrides) throws Exception {
-    Path classDirectory = Files.createTempDirectory(Path.of("target"), "overrides-").toAbsolutePath();
+    Path classDirectory =
+        Files.createTempDirectory(Path.of("target"), "overrides-").toAbsolutePath();
     ClassOverride.writeClasses(List.of(overrides), classDirectory);
     // Nodes inherit this property whenever they start. This JVM's own classes do not change.
-    System.setProperty(CLASS_PATH_PROPERTY, classDirectory + File.pathSeparator + ORIGINAL_CLASS_PATH);
+    System.setProperty(
+        CLASS_PATH_PROPERTY, classDirectory + File.pathSeparator + ORIGINAL_CLASS_PATH);
   }
 
   static void sendSignal(String signal, long pid) throws Exception {

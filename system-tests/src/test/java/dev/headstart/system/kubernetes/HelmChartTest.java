@@ -259,23 +259,34 @@ class HelmChartTest {
   @Test
   void upgradeRestartsEveryPodWithoutLosingTheMajorityOrTheWorkers() throws Exception {
     sendKickoff();
-    waitForStatus("the reserve is complete", status -> status.fleet().reserveComplete() && status.workers().starting() == 0);
+    waitForStatus(
+        "the reserve is complete",
+        status -> status.fleet().reserveComplete() && status.workers().starting() == 0);
     List<JsonNode> oldBrokers = listPods("broker");
     List<JsonNode> oldAgents = listPods("agent");
     long workerCount = countReadyPods("worker");
 
     String chart = Path.of("../deploy/helm/headstart").toAbsolutePath().toString();
     controlPlane
-        .runClient("helm", "upgrade", "headstart", chart, "--namespace=headstart", "--values=values.yaml", "--set=image=registry.invalid/headstart:next")
+        .runClient(
+            "helm",
+            "upgrade",
+            "headstart",
+            chart,
+            "--namespace=headstart",
+            "--values=values.yaml",
+            "--set=image=registry.invalid/headstart:next")
         .requireOutput();
 
-    for (Map.Entry<String, List<JsonNode>> old : Map.of("broker", oldBrokers, "agent", oldAgents).entrySet()) {
+    for (Map.Entry<String, List<JsonNode>> old :
+        Map.of("broker", oldBrokers, "agent", oldAgents).entrySet()) {
       waitUntil(
           "every " + old.getKey() + " pod is replaced",
           () -> {
             assertThat(countReadyPods("broker")).isGreaterThanOrEqualTo(2);
             assertThat(countReadyPods("worker")).isGreaterThanOrEqualTo(workerCount);
-            return areReplaced(old.getValue(), old.getKey()) && countReadyPods(old.getKey()) == old.getValue().size();
+            return areReplaced(old.getValue(), old.getKey())
+                && countReadyPods(old.getKey()) == old.getValue().size();
           });
     }
     sendAndVerifyMessages(500);

@@ -221,7 +221,8 @@ public final class ClusterView {
 
   /** True if no reachable broker has more workers or agents connected than this one. */
   public boolean reachesAllNodes() {
-    Map<GroupId.Kind, Integer> ownCounts = findSample(getSelfId()).map(own -> own.health().reachableCounts()).orElse(Map.of());
+    Map<GroupId.Kind, Integer> ownCounts =
+        findSample(getSelfId()).map(own -> own.health().reachableCounts()).orElse(Map.of());
     return peers.keySet().stream()
         .flatMap(id -> findSample(id).stream())
         .flatMap(sample -> sample.health().reachableCounts().entrySet().stream())

@@ -79,7 +79,12 @@ final class DrainPlanner {
     List<PoolWorker> staying =
         fleet.workers().stream().filter(worker -> !leavingIds.contains(worker.id())).toList();
     int missingCount = countMissingWorkers(decision, staying);
-    int freeCount = fleet.countFreeSlots();
+    // A worker that is stopping or has failed is about to free its slot.
+    int freeCount =
+        Math.max(
+            0,
+            fleet.agents().stream().mapToInt(AgentReport::getUsableSlots).sum() - staying.size());
+    int launchCount = Math.min(missingCount, freeCount);
     boolean isShort = missingCount > freeCount;
     shortageSinceMs = isShort ? Objects.requireNonNullElse(shortageSinceMs, nowMs) : null;
     if (shortageSinceMs != null
@@ -112,10 +117,8 @@ final class DrainPlanner {
     if (!resumeIds.isEmpty()) {
       actions.add(new PoolAction(PoolAction.Type.RESUME, resumeIds.size(), resumeIds, reason));
     }
-    if (Math.min(missingCount, freeCount) > 0) {
-      actions.add(
-          new PoolAction(
-              PoolAction.Type.LAUNCH, Math.min(missingCount, freeCount), List.of(), reason));
+    if (launchCount > 0) {
+      actions.add(new PoolAction(PoolAction.Type.LAUNCH, launchCount, List.of(), reason));
     }
     boolean isActivating =
         staying.stream()

@@ -1,14 +1,14 @@
 package dev.headstart.broker.shard.leader;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import dev.headstart.core.version.VersionRange;
-import dev.headstart.broker.shard.ShardUnavailableException;
+
 import dev.headstart.broker.rpc.ClusterTimeSource;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.StateUsage;
 import dev.headstart.broker.shard.scoring.ShardScorer;
@@ -19,6 +19,7 @@ import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.history.LateCommit;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.ReplicatedGroup;
 import java.util.List;
 import java.util.Optional;
@@ -128,8 +129,10 @@ public final class ShardLeader implements AutoCloseable {
   public CompletableFuture<Registration> submit(ShardCommand proposal) {
     // The sender has heard of a finalization before this broker, and retries.
     int version = entryVersion.getAsInt();
-    if (version < VersionRange.getSupported().max() && version < CommandVersions.getRequiredVersion(proposal)) {
-      return failedFuture(new ShardUnavailableException(group.getId() + " still has cluster version " + version));
+    if (version < VersionRange.getSupported().max()
+        && version < CommandVersions.getRequiredVersion(proposal)) {
+      return failedFuture(
+          new ShardUnavailableException(group.getId() + " still has cluster version " + version));
     }
     ShardCommand command =
         proposal instanceof ShardCommand.DelayedAppend delayed ? delayed.append() : proposal;

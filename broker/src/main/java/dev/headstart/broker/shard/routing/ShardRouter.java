@@ -1,6 +1,5 @@
 package dev.headstart.broker.shard.routing;
 
-import java.util.function.IntSupplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -64,6 +63,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -82,15 +82,15 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private final ShardReports reports;
   private final ReadRouter reads;
   private final LaneService lanes;
-private final ChunkScorer chunkScorer;
-private final IntSupplier clusterVersion;
+  private final ChunkScorer chunkScorer;
+  private final IntSupplier clusterVersion;
   private final BlockCombiners combiners;
 
   private ShardRouter(
       BrokerContext context, Replication replication, ShardReports reports, Dispatcher dispatcher) {
     HeadstartConfig config = context.config();
     tenants = context.tenants()::get;
-clusterVersion = context::getClusterVersion;
+    clusterVersion = context::getClusterVersion;
     shardCount = config.cluster().shards();
     clock = resources.add(ClusterClock.start(context.rpc(), System::currentTimeMillis));
     pauses = new PauseDetector(config.storage());
@@ -104,7 +104,7 @@ clusterVersion = context::getClusterVersion;
         resources.add(
             new LaneService(context, replication, reports, new RoutedShards(leaders, shardCount)));
     chunkScorer = ChunkScorer.start(dispatcher, lanes.getChunks(), resources);
-replicas =
+    replicas =
         resources.add(
             new LocalReplicas(
                 context,
@@ -139,11 +139,11 @@ replicas =
   }
 
   @Override
-public int getClusterVersion() {
-return clusterVersion.getAsInt();
-}
+  public int getClusterVersion() {
+    return clusterVersion.getAsInt();
+  }
 
-public ChunkScorer getChunkScorer() {
+  public ChunkScorer getChunkScorer() {
     return chunkScorer;
   }
 

@@ -39,7 +39,7 @@ public final class ChunkScorer {
   private final ChunkPayloads payloads;
   private final Executor remoteExecutor;
   private final LongSupplier clockNs;
-private volatile boolean isStopping;
+  private volatile boolean isStopping;
 
   /** {@code remoteExecutor} decompresses the chunks of other brokers' calls. */
   ChunkScorer(
@@ -116,7 +116,8 @@ private volatile boolean isStopping;
     }
     offerExecutor.execute(
         call.kind() == ScoreChunks.Kind.CANCEL ? chunks::close : chunks::offerJobs);
-    return new ScoreChunks.Answer(!isStopping && dispatcher.getStatistics().hasResponsiveWorker(), scores);
+    return new ScoreChunks.Answer(
+        !isStopping && dispatcher.getStatistics().hasResponsiveWorker(), scores);
   }
 
   private HeldChunks renewLease(ScoreChunks call, long nowNs) {

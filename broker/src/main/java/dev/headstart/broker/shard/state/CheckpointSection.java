@@ -1,8 +1,8 @@
 package dev.headstart.broker.shard.state;
 
-import dev.headstart.core.version.VersionedFeature;
-import dev.headstart.core.version.VersionRange;
 import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.version.VersionRange;
+import dev.headstart.core.version.VersionedFeature;
 
 /**
  * The parts of a {@link Checkpoint}. Ids are stored, so once a release has written one, it keeps
@@ -53,7 +53,7 @@ enum CheckpointSection {
   IDEMPOTENCY_KEYS(69, VersionedFeature.IDEMPOTENCY_KEYS.getClusterVersion());
 
   private final int id;
-private final int clusterVersion;
+  private final int clusterVersion;
 
   CheckpointSection(int id) {
     this(id, 0);
@@ -75,10 +75,10 @@ private final int clusterVersion;
   }
 
   boolean existsIn(int activeVersion) {
-return clusterVersion <= activeVersion;
-}
+    return clusterVersion <= activeVersion;
+  }
 
-int getId() {
+  int getId() {
     return id;
   }
 }

@@ -1,12 +1,12 @@
 package dev.headstart.broker.shard.state;
 
-import dev.headstart.core.version.VersionedFeature;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.record.SegmentRecord;
 import dev.headstart.core.version.VersionRange;
+import dev.headstart.core.version.VersionedFeature;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -131,7 +131,7 @@ public record LogEntry(
     int version = reader.readVersion("a shard log entry", MIN_FORMAT_VERSION, FORMAT_VERSION);
     int clusterVersion = version < 6 ? 0 : readClusterVersion(reader);
     boolean hasKeys = VersionedFeature.IDEMPOTENCY_KEYS.isActiveIn(clusterVersion);
-long clockMs = reader.readLong();
+    long clockMs = reader.readLong();
     long producerClockMs = version == 2 ? clockMs : reader.readLong();
     long outageMs = version < 5 ? 0 : reader.readLong();
     if (version == 5) {
@@ -193,8 +193,8 @@ long clockMs = reader.readLong();
     writer.writeInt(settings.maxResidentProducers());
     writer.writeLong(settings.seriesRetentionMs());
     if (VersionedFeature.IDEMPOTENCY_KEYS.isActiveIn(clusterVersion)) {
-writer.writeLong(settings.idempotencyWindowMs());
-    writer.writeInt(settings.maxIdempotencyKeys());
+      writer.writeLong(settings.idempotencyWindowMs());
+      writer.writeInt(settings.maxIdempotencyKeys());
     }
     settings.series().writeTo(writer);
     writer.writeList(commands, ShardCommand::writeTo);

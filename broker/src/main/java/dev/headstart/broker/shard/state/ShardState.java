@@ -144,7 +144,7 @@ public final class ShardState {
     logs.captureState(checkpoint);
     checkpoint.addDeferredContent(CheckpointSection.MATCH_INDEX, matchIndex.captureRanges());
     checkpoint.restrictToVersion(clusterVersion);
-List<StateSnapshot.FilePrefix> files = logs.listFilesForSnapshot();
+    List<StateSnapshot.FilePrefix> files = logs.listFilesForSnapshot();
     return () -> new StateSnapshot(checkpoint.encode(), files);
   }
 

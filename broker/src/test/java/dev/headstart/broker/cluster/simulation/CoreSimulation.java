@@ -1,6 +1,5 @@
 package dev.headstart.broker.cluster.simulation;
 
-import dev.headstart.core.version.VersionRange;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -19,6 +18,7 @@ import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.core.membership.LaneStatus;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.GroupId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,7 +54,7 @@ final class CoreSimulation {
   final Deployment deployment;
   final int meanLeaderStepCount;
   final SimulatedNetwork network;
-final Map<Integer, VersionRange> releasesById = new HashMap<>();
+  final Map<Integer, VersionRange> releasesById = new HashMap<>();
   final Map<GroupId, GroupHistory> histories = new LinkedHashMap<>();
 
   private final long seed;

@@ -1,7 +1,7 @@
 package dev.headstart.broker.cluster.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -105,14 +105,20 @@ class CoreSimulationTest {
   @Test
   void keepsEveryInvariantThroughARollingUpgrade() {
     int refusedStartCount =
-        LongStream.range(0, SEED_COUNT).parallel().mapToInt(seed -> new RollingUpgradeSimulation(seed, false).run()).sum();
+        LongStream.range(0, SEED_COUNT)
+            .parallel()
+            .mapToInt(seed -> new RollingUpgradeSimulation(seed, false).run())
+            .sum();
 
     assertThat(refusedStartCount).as("refused rollbacks").isGreaterThan(SEED_COUNT);
   }
 
   @Test
   void findsAVersionThatIsActiveBeforeEveryBrokerHasSavedIt() {
-    assertThatThrownBy(() -> LongStream.range(0, SEED_COUNT).forEach(seed -> new RollingUpgradeSimulation(seed, true).run()))
+    assertThatThrownBy(
+            () ->
+                LongStream.range(0, SEED_COUNT)
+                    .forEach(seed -> new RollingUpgradeSimulation(seed, true).run()))
         .hasMessageStartingWith("EveryBrokerReadsTheWrittenVersion is violated");
   }
 

@@ -1,16 +1,16 @@
 package dev.headstart.broker.cluster.simulation;
 
-import dev.headstart.broker.cluster.topology.Topology;
-import java.util.concurrent.CompletableFuture;
-import dev.headstart.core.InvalidInputException;
-import java.util.List;
-import dev.headstart.core.version.VersionRange;
 import dev.headstart.broker.cluster.core.ClusterEvent;
-import dev.headstart.core.version.ClusterVersion;
-import java.util.function.BooleanSupplier;
 import dev.headstart.broker.cluster.simulation.SimulatedBroker.Memory;
 import dev.headstart.broker.cluster.simulation.SimulatedBroker.Storage;
+import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.version.ClusterVersion;
+import dev.headstart.core.version.VersionRange;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Restarts the brokers of a {@link CoreSimulation} in turn: forward, back and forward. Then it
@@ -38,7 +38,12 @@ final class RollingUpgradeSimulation {
   /** Returns the number of rollbacks that were refused. */
   int run() {
     network.endFaults();
-    waitUntil("Forms", () -> simulation.histories.values().stream().allMatch(history -> history.getLatestCommit().getIndex() > 0) && simulation.isSettled());
+    waitUntil(
+        "Forms",
+        () ->
+            simulation.histories.values().stream()
+                    .allMatch(history -> history.getLatestCommit().getIndex() > 0)
+                && simulation.isSettled());
     for (VersionRange release : List.of(NEW_RELEASE, OLD_RELEASE, NEW_RELEASE)) {
       simulation.listBrokers().forEach(broker -> restartInOrder(broker, release));
       simulation.checkInvariant("RestartsKeepTheVersion", haveAllVersion(OLD_RELEASE.max()));
@@ -72,11 +77,15 @@ final class RollingUpgradeSimulation {
     runFor(100);
     for (GroupHistory history : simulation.histories.values()) {
       long index = history.getLatestCommit().getIndex();
-      waitUntil("CommitsWhileOneBrokerRestarts", () -> history.getLatestCommit().getIndex() > index);
+      waitUntil(
+          "CommitsWhileOneBrokerRestarts", () -> history.getLatestCommit().getIndex() > index);
     }
     simulation.releasesById.put(broker.id, release);
-    simulation.startBroker(broker.id, broker.host, random.nextBoolean() ? storage.withMemory(Memory.EMPTY) : storage);
-    waitUntil("BecomesReadyAfterARestart", () -> simulation.listBrokers().get(broker.id).getView().findProblem().isEmpty());
+    simulation.startBroker(
+        broker.id, broker.host, random.nextBoolean() ? storage.withMemory(Memory.EMPTY) : storage);
+    waitUntil(
+        "BecomesReadyAfterARestart",
+        () -> simulation.listBrokers().get(broker.id).getView().findProblem().isEmpty());
   }
 
   private void injectFault() {
@@ -104,7 +113,10 @@ final class RollingUpgradeSimulation {
     Topology topology = broker.getView().findTopology().orElseThrow();
     broker.handleEvent(
         activatesAtOnce && simulation.getRelease(broker.id).equals(NEW_RELEASE)
-            ? new ClusterEvent.RestoreChangeRequested(topology.restore(), topology.withVersion(ClusterVersion.of(NEW_RELEASE.max())), new CompletableFuture<>())
+            ? new ClusterEvent.RestoreChangeRequested(
+                topology.restore(),
+                topology.withVersion(ClusterVersion.of(NEW_RELEASE.max())),
+                new CompletableFuture<>())
             : new ClusterEvent.VersionRequired(NEW_RELEASE.max(), new CompletableFuture<>()));
   }
 
@@ -113,7 +125,8 @@ final class RollingUpgradeSimulation {
   }
 
   private boolean haveAllVersion(int version) {
-    return simulation.listBrokers().stream().allMatch(broker -> broker.getMembership().version().equals(ClusterVersion.of(version)));
+    return simulation.listBrokers().stream()
+        .allMatch(broker -> broker.getMembership().version().equals(ClusterVersion.of(version)));
   }
 
   private void waitUntil(String invariant, BooleanSupplier condition) {
@@ -126,10 +139,15 @@ final class RollingUpgradeSimulation {
   private void runFor(int durationMs) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
       network.runFor(STEP_MS);
-      int writtenVersion = simulation.listBrokers().stream().mapToInt(broker -> broker.getMembership().version().active()).max().orElseThrow();
+      int writtenVersion =
+          simulation.listBrokers().stream()
+              .mapToInt(broker -> broker.getMembership().version().active())
+              .max()
+              .orElseThrow();
       simulation.checkInvariant(
           "EveryBrokerReadsTheWrittenVersion",
-          simulation.listBrokers().stream().allMatch(broker -> simulation.getRelease(broker.id).max() >= writtenVersion));
+          simulation.listBrokers().stream()
+              .allMatch(broker -> simulation.getRelease(broker.id).max() >= writtenVersion));
     }
   }
 }

@@ -22,7 +22,6 @@ import dev.headstart.broker.rpc.PeerMembership;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.net.Incarnation;
-import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.replica.ReplicaReport;
 import java.nio.ByteBuffer;

@@ -100,6 +100,20 @@ class DrainPlannerTest {
   }
 
   @Test
+  void countsTheSlotOfAWorkerThatHasJustFailed() {
+    int totalCount = harness.state.fleet().workers().size();
+    harness.slotCounts.put("b", totalCount - countWorkers("c"));
+    harness.slotCounts.put("c", countWorkers("c"));
+
+    harness.unavailableWorkers.add(harness.commands.get("c").workers().get(0).workerId());
+    harness.drains.put("a", STRICT);
+    harness.advanceTime(60_000);
+
+    assertThat(harness.drains.get("a")).isEqualTo(STRICT);
+    assertThat(countWorkers("a")).isZero();
+  }
+
+  @Test
   void forcedDrainReplacesWhatFitsBeforeItEndsTheRest() {
     int stayingCount = countWorkers("b") + countWorkers("c");
     limitOtherSlots();

@@ -88,6 +88,25 @@ class ChunkAssignerTest {
   }
 
   @Test
+  void stoppingHolderFinishesItsChunksAndGetsNoFurtherOnes() {
+    ScoringSimulation cluster = new ScoringSimulation(6, Double.POSITIVE_INFINITY);
+    ScoringSimulation.Broker stopping = cluster.brokers.get(4);
+    stopping.scoresPerStep = 10;
+    cluster.appendLaneChunk(100, 4);
+    cluster.runFor(ScoringSimulation.STEP_MS);
+
+    stopping.holder.declineNewChunks();
+    assertThat(stopping.holder.isScoring()).isTrue();
+    cluster.runFor(200);
+    assertThat(stopping.holder.isScoring()).isFalse();
+    cluster.appendLaneChunk(100, 4);
+    cluster.runFor(50);
+
+    cluster.assertAllScored();
+    assertThat(cluster.getScoredCounts()).containsExactly(0, 0, 0, 0, 100, 100);
+  }
+
+  @Test
   void successorDoesNotWaitForItsFrozenPredecessorsLaneChunks() {
     ScoringSimulation cluster = new ScoringSimulation(6, Double.POSITIVE_INFINITY);
     cluster.isCommitting = false;
