@@ -60,3 +60,11 @@ At 3,000,000/s each broker's JVM used 0.8 to 2.1 cores, and wrote 35 to 100 MB/s
 3. **It is not shown:** one of three runs held. Three shards were not run beside it, so these runs cannot tell the shard count from the hosts.
 
 The replayer needs an audit that divides the reading among its parts before any of these figures can count as complete.
+
+## A second series
+
+The first series left three questions that one machine cannot answer, because twelve brokers, 400 workers and the replayer need about 100 cores:
+
+4. With a complete audit, does 3,000,000/s hold through three runs of each fault, partitions included?
+5. Were the entries in flight the limit at 6,000,000/s and with Zipf keys, as [the thread figures suggest](score-window.md)?
+6. Does the corrected admission window admit 3,000,000/s on 400 `paced` workers?

@@ -34,12 +34,9 @@ final class ChunkAssigner {
   /** Consecutive inline chunks go to one follower for this many offsets. */
   static final int BLOCK_SIZE = 4096;
 
-  /** Longer than a restart and its catch-up, which a broker should finish without this load. */
-  private static final long EXCLUSION_NS = SECONDS.toNanos(30);
-
   /**
-   * How long later scores may wait for a holder. Each excluded holder adds as much again, because
-   * in an overload the remaining ones are no faster.
+   * How long later scores may wait for a holder. Each holder that is excluded for that adds as much
+   * again, because in an overload the remaining ones are no faster.
    */
   private static final long MAX_LAG_NS = MILLISECONDS.toNanos(600);
 
@@ -122,7 +119,8 @@ final class ChunkAssigner {
       holder.removeScoredChunks(merger);
       if (!hasAnswered) {
         if (holder.id != self.id) {
-          excludeHolder(holder, "a call to it has failed", nowNs);
+          logExclusion(holder, "a call to it has failed");
+          holder.excludeForFailure(nowNs);
         }
         moveChunks(holder, nowNs);
       } else if (holder.findFirstAssignment().isEmpty()
@@ -174,7 +172,7 @@ final class ChunkAssigner {
       advancedAtNs = nowNs;
     }
     long excludedCount =
-        holderById.values().stream().filter(holder -> holder.isExcluded(nowNs)).count();
+        holderById.values().stream().filter(holder -> holder.isExcludedForLag(nowNs)).count();
     boolean isLate =
         merger.getLongestWaitNs(nowNs) > (1 + excludedCount) * MAX_LAG_NS
             || nowNs - advancedAtNs > (1 + excludedCount) * (1 + excludedCount) * MAX_STALL_NS;
@@ -188,7 +186,8 @@ final class ChunkAssigner {
               .isPresent()
           && (holder.id != self.id || merger.getLongestWaitNs(nowNs) > 0)
           && hasSubstitute(holder, nowNs)) {
-        excludeHolder(holder, "its scores lag", nowNs);
+        logExclusion(holder, "its scores lag");
+        holder.excludeForLag(nowNs);
         moveChunks(holder, nowNs);
         advancedAtNs = nowNs;
         return;
@@ -196,10 +195,9 @@ final class ChunkAssigner {
     }
   }
 
-  private void excludeHolder(Holder holder, String reason, long nowNs) {
+  private void logExclusion(Holder holder, String reason) {
     if (holder.findFirstAssignment().isPresent()) {
       LOG.info("Broker {} no longer dispatches for shard {}: {}", holder.id, shard, reason);
-      holder.exclude(nowNs + EXCLUSION_NS);
     }
   }
 

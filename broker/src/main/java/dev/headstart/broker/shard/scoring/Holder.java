@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.scoring;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.headstart.core.record.SegmentRecord;
 import java.util.ArrayList;
@@ -28,6 +29,12 @@ final class Holder {
 
   private static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(250);
 
+  /** Longer than a restart and its catch-up, which a broker should finish without this load. */
+  private static final long MAX_EXCLUSION_NS = SECONDS.toNanos(30);
+
+  /** A leader that stalls sees the calls to many holders fail, and soon needs them all again. */
+  private static final long FIRST_EXCLUSION_NS = SECONDS.toNanos(1);
+
   /** The messages of {@code record} from {@code firstOffset}, which take {@code bytes} stored. */
   record Assignment(SegmentRecord record, long firstOffset, long committedAtNs, int bytes) {}
 
@@ -50,6 +57,8 @@ final class Holder {
   private long sequence;
   private long calledAtNs;
   private long excludedUntilNs;
+  private long exclusionNs;
+  private boolean isExcludedForLag;
   private boolean hasWorkers;
   private boolean isRequested;
 
@@ -73,9 +82,26 @@ final class Holder {
     return nowNs - excludedUntilNs < 0;
   }
 
-  /** After {@code untilNs}, the holder must answer a call before it gets chunks. */
-  void exclude(long untilNs) {
-    excludedUntilNs = untilNs;
+  boolean isExcludedForLag(long nowNs) {
+    return isExcludedForLag && isExcluded(nowNs);
+  }
+
+  void excludeForLag(long nowNs) {
+    exclude(MAX_EXCLUSION_NS, nowNs);
+    isExcludedForLag = true;
+  }
+
+  /** The exclusion doubles with each failure that soon follows the previous one's. */
+  void excludeForFailure(long nowNs) {
+    long doubledNs = nowNs - excludedUntilNs < MAX_EXCLUSION_NS ? 2 * exclusionNs : 0;
+    exclude(Math.max(FIRST_EXCLUSION_NS, Math.min(MAX_EXCLUSION_NS, doubledNs)), nowNs);
+    isExcludedForLag = false;
+  }
+
+  /** Afterwards, the holder must answer a call before it gets chunks. */
+  private void exclude(long durationNs, long nowNs) {
+    exclusionNs = durationNs;
+    excludedUntilNs = nowNs + durationNs;
     hasWorkers = false;
   }
 

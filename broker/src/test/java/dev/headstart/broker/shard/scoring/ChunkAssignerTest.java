@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -155,6 +156,22 @@ class ChunkAssignerTest {
 
     cluster.assertAllScored();
     assertThat(cluster.getScoredCounts().get(4)).isEqualTo(slowCount + 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, true", "10000, false"})
+  void holderReturnsSoonAfterOneFailedCallButNotAfterARestart(int failureMs, boolean isUsed) {
+    ScoringSimulation cluster = new ScoringSimulation(6, Double.POSITIVE_INFINITY);
+    cluster.brokers.get(4).condition = Condition.DOWN;
+    appendToLane(cluster, 4, failureMs);
+
+    cluster.brokers.get(4).condition = Condition.UP;
+    appendToLane(cluster, 4, 2000);
+
+    cluster.assertAllScored();
+    assertThat(cluster.getScoredCounts().get(4) > 0).isEqualTo(isUsed);
+    appendToLane(cluster, 4, 30_000);
+    assertThat(cluster.getScoredCounts().get(4)).isPositive();
   }
 
   @Test
@@ -351,6 +368,13 @@ class ChunkAssignerTest {
   private static void appendBlocks(ScoringSimulation cluster, int blockCount) {
     for (int index = 0; index < 4 * blockCount; index++) {
       cluster.appendInlineChunk(BLOCK / 4);
+    }
+  }
+
+  private static void appendToLane(ScoringSimulation cluster, int writerId, int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+      cluster.appendLaneChunk(20, writerId);
+      cluster.runFor(100);
     }
   }
 }
