@@ -88,6 +88,8 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [striped-and-filtered-reads](striped-and-filtered-reads.md): One consumer reads stripes from several brokers, and streams share one scan and one compression.
 - [reader-recovery](reader-recovery.md): One scheduler serves current streams first, and gives the remaining time to streams that catch up.
 - [series](series.md): The apply thread aggregates series as part of the shard's replicated state.
+- [series-by-tag](series-by-tag.md): Chunks list their labels, and readers find a match's first 64 values by merging the shards' lists.
+- [cacheable-answers](cacheable-answers.md): The latest sums and final ranges are cacheable, with `Vary` and without `public`.
 - [observed-latency](observed-latency.md): Latency metrics use stored Unix times, so they include outages that the log clock misses.
 - [history-and-reports](history-and-reports.md): What the cluster stores for reports, and how shadow mode and recording work. **Partly superseded** by [counting-in-the-log](counting-in-the-log.md).
 - [counting-in-the-log](counting-in-the-log.md): Refusals and waits are committed in the shard's log, so a report counts each message once.

@@ -30,7 +30,7 @@ These are sketches. None of them changes a released layout: each is a new comman
 | One retry inside a combined block | The message record stores the chunk as it came, and the ranges to skip in a skippable Zstandard frame, beside the keys. Its offset count excludes them. | Replicas need not compress again, which would make their files depend on the library's version. Readers already walk a chunk message by message. This is segment record 4. |
 | Numeric key ids | The apply thread assigns an id when it first sees a key, and keeps names and state in primitive arrays. A new `KEYS` section stores the arrays. Chunks keep their list of up to 256 names and one index byte a message. | Ids never leave the replica, so no broker has to agree on them before it writes. A name is hashed once per chunk, and not once per run of scores. |
 | Ids in references | If names outweigh a reference with 27,000 keys, the shard's answer to a reservation returns (id, generation), and a chunk may list that in place of a name. A stale generation fails the append, as a reference below the floor does. | Only this case needs ids that are replicated, and they already are a function of the log. |
-| Tags and languages | A message with tags starts with a 0 byte and an absent language, which no released message does, followed by its language and its pairs. A second metadata frame lists the chunk's distinct combinations of the series' tags and language, and one index byte a message. | Messages without tags keep their bytes, and their chunks have no such frame. Series need only the frame, so they never read a lane. |
+| Tags and languages | A message with tags starts with a 0 byte and an absent language, which no released message does, followed by its language and its pairs. A second metadata frame lists the chunk's distinct combinations of the series' tags and language, and one index byte a message. | Messages without tags keep their bytes, and their chunks have no such frame. Series need only the frame, so they never read a lane. It is [built](series-by-tag.md), with all tags inside the frame of the keys. |
 | A reference to a lane | A chunk without a data frame: a skippable frame with the lane, position, writing broker, length and CRC-32C, and then the frames of keys and tags. | `ShardBlock.Chunk` stays a count and bytes, so deduplication and segments do not change. |
 | Lane marks and floors | A new command and a new section. | |
 | A cluster version | The leader writes the entry version that the topology allows. | An entry already names its version, so each group switches at one entry. |

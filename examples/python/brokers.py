@@ -1,4 +1,4 @@
-"""Broker discovery and failover, shared by producer.py and consumer.py."""
+"""Broker discovery and failover, shared by the other examples."""
 
 from __future__ import annotations
 
@@ -179,10 +179,11 @@ class Brokers:
         expected_fields: set[str],
         body: bytes | None = None,
         start_time: float | None = None,
+        headers: dict[str, str] | None = None,
     ) -> dict[str, Any]:
         """Returns the JSON object of the first success that has one of expected_fields."""
         while True:
-            response = self.open_response(method, target, body, start_time)
+            response = self.open_response(method, target, body, start_time, headers)
             try:
                 document = _parse_object(response.read())
             except NETWORK_ERRORS as error:
@@ -194,7 +195,12 @@ class Brokers:
             self.record_foreign_answer(response.status)
 
     def open_response(
-        self, method: str, target: str, body: bytes | None = None, start_time: float | None = None
+        self,
+        method: str,
+        target: str,
+        body: bytes | None = None,
+        start_time: float | None = None,
+        headers: dict[str, str] | None = None,
     ) -> http.client.HTTPResponse:
         """Sends the same bytes to one broker after another, until one serves the request.
 
@@ -211,7 +217,7 @@ class Brokers:
                 self._connection = self._connection or self._create_connection(
                     self._urls[0], self._get_timeout_s()
                 )
-                self._connection.request(method, target + query, body, self._headers)
+                self._connection.request(method, target + query, body, {**self._headers, **(headers or {})})
                 response = self._connection.getresponse()
                 self._has_seen_broker_header |= "Headstart-Broker" in response.headers
                 if response.status // 100 == 2:

@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Sends JSON Lines from standard input, exactly once and in order, through broker failures."""
+"""Sends JSON Lines from standard input, exactly once and in order, through broker failures.
+
+A line is a message, such as {"match": "m1", "text": "what a goal", "tags": {"team": "home"}}.
+"""
 
 import argparse
 import itertools

@@ -23,6 +23,7 @@ public final class HeadstartSourceConnector extends SourceConnector {
   static final String CORRECTIONS_TOPIC = "headstart.corrections.topic";
   static final String SERIES_TOPIC = "headstart.series.topic";
   static final String SERIES_BY_PLAYER = "headstart.series.by.player";
+  static final String SERIES_BY_TAG = "headstart.series.by.tag";
   static final String START_POSITION = "headstart.from";
   static final String AUDIT = "headstart.audit";
   static final String AUDIT_CONSUMER_PREFIX = "headstart.audit.consumer.";
@@ -73,6 +74,13 @@ public final class HeadstartSourceConnector extends SourceConnector {
               Importance.MEDIUM,
               "Whether each player has rows, instead of each match.")
           .define(
+              SERIES_BY_TAG,
+              ConfigDef.Type.STRING,
+              null,
+              new ConfigDef.NonEmptyString(),
+              Importance.MEDIUM,
+              "A tag in the brokers' series.tags, or lang or model, whose values have rows instead of each match.")
+          .define(
               START_POSITION,
               ConfigDef.Type.STRING,
               "earliest",
@@ -90,6 +98,9 @@ public final class HeadstartSourceConnector extends SourceConnector {
     if (listTopics(settings).isEmpty()) {
       throw new ConfigException(
           SCORES_TOPIC + ", " + CORRECTIONS_TOPIC + " or " + SERIES_TOPIC + " is required");
+    }
+    if (settings.getBoolean(SERIES_BY_PLAYER) && settings.getString(SERIES_BY_TAG) != null) {
+      throw new ConfigException("set only one of " + SERIES_BY_PLAYER + " and " + SERIES_BY_TAG);
     }
     if (!connectorProperties.containsKey("exactly.once.support")) {
       throw new ConfigException(

@@ -30,7 +30,8 @@ record RecordPosition(Map<String, ?> source, long major, long minor) {
     SHARD("shard", ScoreReader.NEXT_OFFSET, null),
     CORRECTIONS(CorrectionReader.PARTITION_KEY, CorrectionReader.POSITION, null),
     SERIES("series", SeriesReader.START_MS, SeriesReader.ROW_COUNT),
-    PLAYER_SERIES("player_series", SeriesReader.START_MS, SeriesReader.ROW_COUNT);
+    PLAYER_SERIES("player_series", SeriesReader.START_MS, SeriesReader.ROW_COUNT),
+    TAG_SERIES("tag_series", SeriesReader.START_MS, SeriesReader.ROW_COUNT);
 
     private static final Kind[] ALL = values();
 
@@ -101,7 +102,7 @@ record RecordPosition(Map<String, ?> source, long major, long minor) {
     return major + "/" + minor;
   }
 
-  /** Returns the shard's number or the match's name. */
+  /** Returns the shard's number or the match's name, which a tag and a colon may precede. */
   Object getName() {
     return source.values().iterator().next();
   }

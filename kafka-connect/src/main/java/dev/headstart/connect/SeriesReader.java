@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Queues the final rows of a task's matches. It polls them from one thread, because a cluster lists
@@ -58,6 +59,7 @@ final class SeriesReader {
 
   private final String topic;
   private final boolean byPlayer;
+  private final @Nullable String tag;
   private final ClusterConnection connection;
   private final OffsetStorageReader offsets;
   private final RecordQueue queue;
@@ -70,12 +72,13 @@ final class SeriesReader {
       RecordQueue queue) {
     topic = settings.getString(HeadstartSourceConnector.SERIES_TOPIC);
     byPlayer = settings.getBoolean(HeadstartSourceConnector.SERIES_BY_PLAYER);
+    tag = settings.getString(HeadstartSourceConnector.SERIES_BY_TAG);
     this.connection = connection;
     this.offsets = offsets;
     this.queue = queue;
   }
 
-  /** Reads the matches whose hash code {@code isOwned} accepts. */
+  /** Reads the matches whose source names have hash codes that {@code isOwned} accepts. */
   void readMatches(IntPredicate isOwned) throws RequestRejectedException, InterruptedException {
     long nextListNs = System.nanoTime();
     for (boolean isFirstRound = true; ; isFirstRound = false) {
@@ -86,7 +89,9 @@ final class SeriesReader {
         positions
             .values()
             .removeIf(position -> position.isDormant(nowMs) && !matches.contains(position.match));
-        matches.removeIf(match -> !isOwned.test(match.hashCode()) || positions.containsKey(match));
+        matches.removeIf(
+            match ->
+                !isOwned.test(formatSourceName(match).hashCode()) || positions.containsKey(match));
         addPositions(matches, isFirstRound ? 0 : nowMs);
       }
       // A read that includes the current second would wait for its end, once for each match.
@@ -128,12 +133,13 @@ final class SeriesReader {
   private Void readNewRows(HeadstartClient client, Position position)
       throws IOException, InterruptedException {
     long repeatedCount = position.rowCount;
+    SeriesSubscription subscription =
+        SeriesSubscription.of(position.match)
+            .withByPlayer(byPlayer)
+            .withRange(position.startMs, position.readToMs)
+            .withFollow(false);
     try (SeriesConsumer consumer =
-        client.openSeries(
-            SeriesSubscription.of(position.match)
-                .withByPlayer(byPlayer)
-                .withRange(position.startMs, position.readToMs)
-                .withFollow(false))) {
+        client.openSeries(tag == null ? subscription : subscription.withByTag(tag))) {
       while (!consumer.isFinished()) {
         SeriesRow row = consumer.pollRow().orElse(null);
         if (row == null || (row.startMs() == position.startMs && repeatedCount-- > 0)) {
@@ -148,7 +154,7 @@ final class SeriesReader {
                     createSourcePartition(position.match),
                     Map.of(START_MS, position.startMs, ROW_COUNT, position.rowCount),
                     topic,
-                    new SourceRecords.RecordKey(position.match, row.player()),
+                    new SourceRecords.RecordKey(position.match, row.player(), row.tag()),
                     new MatchRow(position.match, row))));
       }
     }
@@ -157,7 +163,14 @@ final class SeriesReader {
 
   /** Connect stores the map as a JSON key, so it has one entry, whose order cannot vary. */
   private Map<String, String> createSourcePartition(String match) {
-    return Map.of(byPlayer ? "player_series" : "series", match);
+    return Map.of(
+        tag != null ? "tag_series" : byPlayer ? "player_series" : "series",
+        formatSourceName(match));
+  }
+
+  /** Returns the {@link RecordPosition#getName}, by which the audit also finds the match's task. */
+  private String formatSourceName(String match) {
+    return tag == null ? match : tag + ":" + match;
   }
 
   private static Set<String> listMatches(HeadstartClient client) throws IOException {

@@ -25,7 +25,11 @@ final class SourceRecords {
           .build();
 
   /** Kafka keeps the records of one key in one partition, and so in order. */
-  record RecordKey(String match, @Nullable String player) {}
+  record RecordKey(String match, @Nullable String player, @Nullable String tag) {
+    RecordKey(String match, @Nullable String player) {
+      this(match, player, null);
+    }
+  }
 
   private SourceRecords() {}
 

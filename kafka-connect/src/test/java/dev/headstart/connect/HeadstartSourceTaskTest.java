@@ -314,11 +314,14 @@ class HeadstartSourceTaskTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writesEachSeriesRowOnceAfterAPartialCommit(boolean storesOffsets)
+  @CsvSource({"false, series", "true, series", "true, tag_series"})
+  void writesEachSeriesRowOnceAfterAPartialCommit(boolean storesOffsets, String kind)
       throws InterruptedException {
     settings.remove("headstart.scores.topic");
     settings.put("headstart.series.topic", "series");
+    if (kind.equals("tag_series")) {
+      settings.put("headstart.series.by.tag", "team");
+    }
     topic.partition = new TopicPartition("series", 0);
     startTask();
     pollUntil(() -> !storedOffsets.isEmpty());
@@ -332,14 +335,15 @@ class HeadstartSourceTaskTest {
         () ->
             topic.listCommittedRecords().size() >= 30
                 && storedOffsets.keySet().stream()
-                        .filter(source -> source.containsKey("series"))
+                        .filter(source -> source.containsKey(kind))
                         .count()
                     == 30);
 
     assertThat(topic.listCommittedRecords())
         .map(record -> new String((byte[]) record.key(), UTF_8))
         .hasSize(30)
-        .doesNotHaveDuplicates();
+        .doesNotHaveDuplicates()
+        .allMatch(key -> key.contains("\"tag\":\"home\"") == kind.equals("tag_series"));
   }
 
   @Test
@@ -611,7 +615,8 @@ class HeadstartSourceTaskTest {
     sendReply(
         exchange,
         200,
-        "{\"start_ms\":1000,\"count\":1,\"mean_score\":0,\"positive_count\":0,\"negative_count\":0}\n"
+        (getParameter(exchange, "by").equals("tag:team") ? "{\"tag\":\"home\"," : "{")
+            + "\"start_ms\":1000,\"count\":1,\"mean_score\":0,\"positive_count\":0,\"negative_count\":0}\n"
             + SeriesRow.END_MARKER
             + "\n");
   }

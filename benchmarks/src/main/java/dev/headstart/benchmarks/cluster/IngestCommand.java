@@ -4,6 +4,9 @@ import dev.headstart.benchmarks.TextsOption;
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.client.ClientConfig;
 import dev.headstart.client.HeadstartClient;
+import dev.headstart.client.SeriesConsumer;
+import dev.headstart.client.SeriesSubscription;
+import dev.headstart.core.message.SeriesRow;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -36,6 +39,8 @@ public final class IngestCommand implements Callable<Integer> {
   enum Row {
     JSON(64, 600_000),
     BINARY(64, 600_000),
+    TAGGED_JSON(64, 600_000),
+    TAGGED_BINARY(64, 600_000),
     SMALL_JSON(2000, 200_000),
     SMALL_BINARY(2000, 200_000),
     PRODUCER(1, 0),
@@ -48,6 +53,10 @@ public final class IngestCommand implements Callable<Integer> {
     Row(int producerCount, double rate) {
       this.producerCount = producerCount;
       this.rate = rate;
+    }
+
+    boolean hasTags() {
+      return this == TAGGED_JSON || this == TAGGED_BINARY;
     }
   }
 
@@ -69,15 +78,16 @@ public final class IngestCommand implements Callable<Integer> {
   @Override
   public Integer call()
       throws IOException, InterruptedException, GeneralSecurityException, ExecutionException {
-    try (BenchmarkCluster cluster = BenchmarkCluster.start(LimitCommand.createConfig(), options)) {
-      IngestLoad load =
-          new IngestLoad(
-              TextsOption.readTexts(
-                  options.texts.prepareFile(cluster.getNodes().getConfig().node().dataDirectory())),
-              options.seed);
+    try (BenchmarkCluster cluster =
+        BenchmarkCluster.start(
+            LimitCommand.createConfig().with("series.tags", "[team, region]"), options)) {
+      List<String> texts =
+          TextsOption.readTexts(
+              options.texts.prepareFile(cluster.getNodes().getConfig().node().dataDirectory()));
       ClientConfig config = new ClusterProbe(cluster.getNodes()).getClientConfig();
       try (DelayProxy proxy = new DelayProxy(config.urls().get(0), DISTANT_ROUND_TRIP)) {
         for (Row row : rows.isEmpty() ? List.of(Row.values()) : rows) {
+          IngestLoad load = new IngestLoad(texts, options.seed, row.hasTags());
           ClientConfig rowConfig =
               row == Row.DISTANT_PRODUCER
                   ? config.withBrokers(List.of(proxy.getUrl()), false)
@@ -96,6 +106,7 @@ public final class IngestCommand implements Callable<Integer> {
       Row row, IngestLoad load, HeadstartClient client, BenchmarkCluster cluster)
       throws IOException, InterruptedException, ExecutionException {
     long previousCount = countScoredMessages(client);
+    long previousTaggedCount = countTaggedMessages(client);
     long startNs = System.nanoTime();
     long endNs = startNs + duration.toNanos();
     boolean isSmall = row == Row.SMALL_JSON || row == Row.SMALL_BINARY;
@@ -105,8 +116,8 @@ public final class IngestCommand implements Callable<Integer> {
     Callable<Long> producer =
         () ->
             switch (row) {
-              case JSON, SMALL_JSON -> load.sendJson(client, schedule);
-              case BINARY, SMALL_BINARY -> load.sendBinary(client, schedule);
+              case JSON, TAGGED_JSON, SMALL_JSON -> load.sendJson(client, schedule);
+              case BINARY, TAGGED_BINARY, SMALL_BINARY -> load.sendBinary(client, schedule);
               case PRODUCER, DISTANT_PRODUCER -> load.sendMessages(client, endNs);
               case PRODUCE -> load.sendLines(client, endNs);
             };
@@ -121,6 +132,11 @@ public final class IngestCommand implements Callable<Integer> {
       List<BrokerUsage.Sample> samples = usage.getSamples();
       double cores = BrokerUsage.computePeakCores(samples, samples.size() - 1);
       waitForScores(client, previousCount + sentCount);
+      long taggedCount = countTaggedMessages(client) - previousTaggedCount;
+      if (taggedCount != (row.hasTags() ? sentCount : 0)) {
+        throw new IOException(
+            "the series by region have " + taggedCount + " of " + sentCount + " messages");
+      }
       double requestsPerCore =
           rate * 2 / (schedule.minBatchCount() + schedule.maxBatchCount()) / cores;
       return String.format(
@@ -145,6 +161,19 @@ public final class IngestCommand implements Callable<Integer> {
             count + " messages are scored, but " + expectedCount + " acknowledged");
       }
     }
+  }
+
+  private static long countTaggedMessages(HeadstartClient client) throws IOException {
+    long count = 0;
+    for (String match : List.of("m1", "m2", "m3")) {
+      try (SeriesConsumer rows =
+          client.openSeries(SeriesSubscription.of(match).withByTag("region").withFollow(false))) {
+        while (!rows.isFinished()) {
+          count += rows.pollRow().map(SeriesRow::count).orElse(0L);
+        }
+      }
+    }
+    return count;
   }
 
   private static long countScoredMessages(HeadstartClient client) throws IOException {

@@ -12,7 +12,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,6 +25,9 @@ final class IngestLoad {
   private static final int MESSAGE_COUNT = 1 << 17;
   private static final int LINES_PER_CALL = 512;
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final List<String> REGIONS =
+      List.of("uk us in br ng es id de fr it mx ar jp za eg tr pl nl au ca".split(" ", -1));
 
   /** One producer's schedule: batches of uniformly random size, on average at {@code rate}. */
   record Schedule(int minBatchCount, int maxBatchCount, double rate, long endNs) {}
@@ -35,7 +40,9 @@ final class IngestLoad {
   private final List<Message> messages = new ArrayList<>();
   private final List<byte[]> lines = new ArrayList<>();
 
-  IngestLoad(List<String> texts, long seed) {
+  /** With {@code hasTags}, each message has one of two teams, and one of 20 uneven regions. */
+  IngestLoad(List<String> texts, long seed, boolean hasTags) {
+    SplittableRandom tagRandom = new SplittableRandom(seed).split();
     SplittableRandom random = new SplittableRandom(seed);
     while (messages.size() < MESSAGE_COUNT) {
       boolean isHot = random.nextInt(5) > 0;
@@ -43,13 +50,21 @@ final class IngestLoad {
       if (text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE)) {
         Message message =
             Message.of(
-                "m" + (isHot ? 1 : random.nextInt(1, 4)),
-                "p" + (isHot ? 9 : random.nextInt(22)),
-                text);
+                    "m" + (isHot ? 1 : random.nextInt(1, 4)),
+                    "p" + (isHot ? 9 : random.nextInt(22)),
+                    text)
+                .withTags(hasTags ? drawTags(tagRandom) : Map.of());
         messages.add(message);
         lines.add(Json.encode(message));
       }
     }
+  }
+
+  private static Map<String, String> drawTags(SplittableRandom random) {
+    Map<String, String> tags = new LinkedHashMap<>();
+    tags.put("team", random.nextBoolean() ? "home" : "away");
+    tags.put("region", REGIONS.get((int) Math.pow(REGIONS.size() + 1, random.nextDouble()) - 1));
+    return tags;
   }
 
   /** Sends plain JSON Lines, as a producer in another language does. */
@@ -99,7 +114,8 @@ final class IngestLoad {
                 message.text(),
                 null,
                 MessageBatch.NO_TIME,
-                null);
+                null,
+                message.tags());
           }
           sender.sendBatch(batch, BatchSender.RefusalPolicy.RETRY);
         });

@@ -28,6 +28,7 @@ final class TopicLoad implements AutoCloseable {
   private final long[] countsByPlayer = new long[PLAYER_COUNT];
   private final AtomicLong sentCount = new AtomicLong();
   private volatile List<byte[]> encodedTexts = List.of();
+  private volatile String tagsField = "";
 
   /** {@code hotShare} of the messages have one key. */
   TopicLoad(String bootstrapServers, String match, double hotShare, List<String> texts) {
@@ -51,6 +52,11 @@ final class TopicLoad implements AutoCloseable {
 
   void setTexts(List<String> texts) {
     encodedTexts = texts.stream().map(Json::encode).toList();
+  }
+
+  /** Gives every later message {@code tags}. */
+  void setTags(Map<String, String> tags) {
+    tagsField = ",\"tags\":" + new String(Json.encode(tags), UTF_8);
   }
 
   long getSentCount() {
@@ -77,6 +83,7 @@ final class TopicLoad implements AutoCloseable {
                   + ++countsByPlayer[player]
                   + ",\"time_ms\":"
                   + scheduledMs
+                  + tagsField
                   + ",\"text\":")
               .getBytes(UTF_8);
       byte[] value =

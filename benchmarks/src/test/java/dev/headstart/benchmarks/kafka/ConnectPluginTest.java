@@ -20,8 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -111,7 +113,12 @@ class ConnectPluginTest {
             " ",
             "{\"match\": \"m1\", \"text\": \"" + "x".repeat(70_000) + "\"}");
     AtomicBoolean done = new AtomicBoolean();
+    Set<String> scoredTags = ConcurrentHashMap.newKeySet();
+    audit.followPartition(
+        new TopicPartition("scores", 0),
+        value -> scoredTags.add(Json.decode(value, JsonNode.class).path("tags").toString()));
     try (TopicLoad load = createLoad("m1")) {
+      load.setTags(Map.of("team", "home"));
       CompletableFuture<Void> sending =
           CompletableFuture.runAsync(
               () -> load.sendMessages(500, done::get), task -> new Thread(task).start());
@@ -148,6 +155,7 @@ class ConnectPluginTest {
             .isEqualTo(audit.getReceivedCount())
             .isEqualTo(load.getSentCount());
       }
+      assertThat(scoredTags).containsExactly("{\"team\":\"home\"}");
       assertThat(deadLetters)
           .hasSameElementsAs(invalidValues)
           .filteredOn("{\"match\": \"m1\"}"::equals)

@@ -3,6 +3,7 @@ package dev.headstart.cli.simulation;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.Rate;
 import dev.headstart.workload.Names;
+import dev.headstart.workload.generator.RandomTags;
 import dev.headstart.workload.generator.Scenario;
 import dev.headstart.workload.generator.SmoothedTrace;
 import dev.headstart.workload.generator.TracePlan;
@@ -71,6 +72,12 @@ public final class GenerateCommand implements Callable<Integer> {
       description = "For recorded: the smoothing window (default: 10s).")
   Duration smoothingWindow = Duration.ofSeconds(10);
 
+  @Option(
+      names = "--tag",
+      paramLabel = "NAME=VALUES",
+      description = "Gives each line a random value of a tag, such as team=home,away. Repeatable.")
+  List<String> tagDefinitions = new ArrayList<>();
+
   @Mixin BackgroundOption background = new BackgroundOption();
 
   /** Lists the scenarios at the end of the usage text. */
@@ -112,7 +119,10 @@ public final class GenerateCommand implements Callable<Integer> {
     if (background.trace != null) {
       OutputFiles.requireDistinct(background.trace, output);
     }
-    TracePlan plan = background.createPlan(scenario, seed, vocabulary);
+    TracePlan plan =
+        background
+            .createPlan(scenario, seed, vocabulary)
+            .withTags(new RandomTags(tagDefinitions, seed));
     long lineCount = plan.writeFiles(output);
     System.out.printf(
         Locale.ROOT,
@@ -133,7 +143,10 @@ public final class GenerateCommand implements Callable<Integer> {
       throw new InvalidInputException("--baseline must be above 0/s");
     }
     try (LineSource lines =
-        new SmoothedTrace(input, (int) smoothingWindow.toSeconds(), baseline.perSecond())) {
+        new RandomTags(tagDefinitions, seed)
+            .wrapLines(
+                new SmoothedTrace(
+                    input, (int) smoothingWindow.toSeconds(), baseline.perSecond()))) {
       OutputFiles.requireDistinct(input, output);
       if (OutputFiles.hasContent(output) && !OutputFiles.isGeneratedTrace(output)) {
         // A smoothed trace looks like a recording, so only an equal one is known to be an output.

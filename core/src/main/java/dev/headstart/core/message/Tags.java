@@ -34,12 +34,21 @@ public final class Tags {
     return Collections.unmodifiableMap(tags);
   }
 
+  /**
+   * Throws {@link InvalidInputException} if {@code tags} exceed the limits of their count or names.
+   */
+  public static void checkMap(Map<String, String> tags) {
+    new TagChecker(Integer.MAX_VALUE).checkTags(encodeMap(tags));
+  }
+
   /** Returns an absent slice for an empty map. */
   public static Utf8Slice encodeMap(Map<String, String> tags) {
-    TagWriter writer = new TagWriter();
-    tags.forEach((name, value) -> writer.addTag(Utf8Slice.of(name), Utf8Slice.of(value)));
     Utf8Slice encoded = new Utf8Slice();
-    writer.exportTags(encoded);
+    if (!tags.isEmpty()) {
+      TagWriter writer = new TagWriter();
+      tags.forEach((name, value) -> writer.addTag(Utf8Slice.of(name), Utf8Slice.of(value)));
+      writer.exportTags(encoded);
+    }
     return encoded;
   }
 }

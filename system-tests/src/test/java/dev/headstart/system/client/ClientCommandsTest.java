@@ -20,6 +20,7 @@ import dev.headstart.workload.replay.Replayer;
 import dev.headstart.workload.report.Report;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.MessageLine;
+import dev.headstart.workload.trace.TraceReader;
 import dev.headstart.workload.trace.TraceSummary;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
@@ -29,6 +30,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -94,12 +97,12 @@ class ClientCommandsTest {
             directory.resolve("messages.jsonl"),
             """
             {"match":"players","player":"a","text":"first"}
-            {"match":"players","player":"b","text":"second"}
+            {"match":"players","player":"b","text":"second","tags":{"team":"away"}}
             """);
     runCommand(0, "produce", file);
     TestCluster.waitUntil("both messages are scored", () -> consumeMatch("players").size() == 2);
     assertThat(runCommand(0, "consume", "--player=b", "--from=2020-01-01T00:00Z", "--follow=false"))
-        .contains("second")
+        .contains("second", "\"tags\":{\"team\":\"away\"}")
         .doesNotContain("first");
   }
 
@@ -117,7 +120,15 @@ class ClientCommandsTest {
     try (TraceWriter writer = TraceWriter.create(trace)) {
       writer.writeLine(new EventLine(0, "split", "p1", MatchEventType.GOAL));
       for (int index = 0; index < 50; index++) {
-        writer.writeLine(new MessageLine(index * 100L, "split", "p" + index % 10, "goal", 100));
+        writer.writeLine(
+            new MessageLine(
+                index * 100L,
+                "split",
+                "p" + index % 10,
+                "goal",
+                100,
+                "en",
+                Map.of("team", "home")));
       }
     }
     Path recording = directory.resolve("recording.jsonl.gz");
@@ -160,6 +171,15 @@ class ClientCommandsTest {
     TraceSummary recorded = TraceSummary.scanFile(recording);
     assertThat(recorded.messageCount()).isBetween(4000.0, 5000.0);
     assertThat(recorded.events()).extracting(EventLine::event).contains("goal");
+    try (TraceReader reader = TraceReader.open(recording)) {
+      assertThat(
+              Stream.generate(reader::readLine)
+                  .takeWhile(Objects::nonNull)
+                  .filter(MessageLine.class::isInstance)
+                  .map(MessageLine.class::cast))
+          .filteredOn(line -> line.weight() > 0)
+          .allMatch(line -> "en".equals(line.lang()) && line.tags().equals(Map.of("team", "home")));
+    }
   }
 
   @Test

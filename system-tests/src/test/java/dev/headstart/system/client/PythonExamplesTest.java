@@ -47,6 +47,8 @@ class PythonExamplesTest {
       assertThat(producer.waitForExit()).isZero();
       assertThat(producer.readOutput()).isEqualTo("Saved 3000 messages.\n");
       consumer.waitForOutput("\"id\": \"2999\"");
+      assertThat(consumer.readOutput().lines())
+          .allMatch(line -> line.contains("\"tags\": {\"team\": \"home\"}"));
       assertThat(
               consumer
                   .readOutput()
@@ -338,7 +340,9 @@ class PythonExamplesTest {
 
   private static void writeMessages(OutputStream input, int firstId, int endId) throws IOException {
     for (int id = firstId; id < endId; id++) {
-      input.write(("{\"match\":\"m\",\"text\":\"goal\",\"id\":" + id + "}\n").getBytes(UTF_8));
+      input.write(
+          ("{\"match\":\"m\",\"text\":\"goal\",\"tags\":{\"team\":\"home\"},\"id\":" + id + "}\n")
+              .getBytes(UTF_8));
     }
     input.flush();
   }

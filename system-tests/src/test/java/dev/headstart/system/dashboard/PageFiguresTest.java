@@ -329,7 +329,7 @@ class PageFiguresTest {
     server.close();
 
     browser.waitForText("#detail", "Reconnecting");
-    assertThat(readText("#share")).isEqualTo("–");
+    assertThat(readText("#shares b")).isEqualTo("–");
   }
 
   @Test
@@ -385,9 +385,10 @@ class PageFiguresTest {
     runScript(
         """
         addRow({ start_ms: Date.now() - 4000, count: 200, positive_count: 200, mean_score: 1 });
-        addRow({ start_ms: Date.now() - 1000, count: 1, positive_count: 0, mean_score: -1 });""");
+        addRow({ start_ms: Date.now() - 1000, count: 1, positive_count: 0, mean_score: -1 });
+        renderRows();""");
 
-    assertThat(readText("#share")).isIn("99%", "100%");
+    assertThat(readText("#shares b")).isIn("99%", "100%");
   }
 
   @Test
@@ -400,9 +401,31 @@ class PageFiguresTest {
             for (let age = 130; age >= 0; age--) {
               addRow({ start_ms: nowMs - 1000 * age, count: 1, positive_count: 1, mean_score: 1 });
             }
+            renderRows();
             return rows.length;""");
 
     assertThat((Long) rowCount).isLessThanOrEqualTo(120);
+  }
+
+  @Test
+  void graphicShowsEachTeamOnceAndItsNameAsText() throws IOException {
+    openGraphic();
+    Object curveCount =
+        runScript(
+            """
+            const row = { start_ms: Date.now(), count: 4, positive_count: 1, mean_score: 0 };
+            addRow({ ...row, tag: "<img src=x>" });
+            addRow({ ...row, tag: "away" });
+            addRow({ ...row, tag: "away" });
+            addRow({ ...row, tag: "home", positive_count: 3 });
+            document.querySelector("main").dataset.live = "true";
+            renderRows();
+            return document.querySelectorAll("polyline").length;""");
+
+    assertThat(curveCount).isEqualTo(3L);
+    assertThat(runScript("return document.querySelector('#shares').innerText;").toString().lines())
+        .containsExactly("75% positive: home", "25% positive: away", "25% positive: <img src=x>");
+    assertThat(readText("#detail")).startsWith("12 messages");
   }
 
   @Test

@@ -168,15 +168,21 @@ class SeriesTest {
         (startMs, byPlayer) ->
             byPlayer.forEach(
                 (player, values) ->
-                    rows.add(
-                        new SeriesRow(
-                            startMs,
-                            player.isEmpty() ? null : player,
-                            values.size(),
-                            values.stream().mapToDouble(value -> value).sum() / values.size(),
-                            values.stream().filter(value -> value > 0.1).count(),
-                            values.stream().filter(value -> value < -0.1).count()))));
+                    rows.add(sumScores(startMs, player.isEmpty() ? null : player, null, values))));
     return rows;
+  }
+
+  static SeriesRow sumScores(long startMs, String player, String tag, List<Float> scores) {
+    return new SeriesRow(
+        startMs,
+        player,
+        tag,
+        scores.size(),
+        scores.stream().mapToDouble(score -> score).sum() / scores.size(),
+        scores.stream().filter(score -> score > 0.1).count(),
+        scores.stream().filter(score -> score < -0.1).count(),
+        0,
+        0);
   }
 
   private static List<ScoredMessage> readRecords(HeadstartClient client, Subscription subscription)

@@ -140,7 +140,7 @@ public final class SmoothedTrace implements LineSource {
               requireNonNullElse(messagesByTimeMs.higherKey(timeMs), secondStartMs + 1000) - timeMs;
           for (MessageLine message : group) {
             double weight = Math.rint(rate * durationMs / group.size()) / 1000;
-            lines.add(new MessageLine(timeMs, match, message.player(), message.text(), weight));
+            lines.add(message.withSchedule(timeMs, weight));
             latestLines.put(match, message);
           }
         });

@@ -31,6 +31,10 @@ public final class TracePlan {
     return lineSources.get();
   }
 
+  public TracePlan withTags(RandomTags tags) {
+    return new TracePlan(durationS, events, truth, () -> tags.wrapLines(openLines()));
+  }
+
   /** Writes the trace and its ground truth, and returns the trace's line count. */
   public long writeFiles(Path traceFile) throws IOException {
     OutputFiles.prepareGeneratedTrace(traceFile, lineSources);

@@ -90,7 +90,9 @@ final class WindowSampler {
                     match,
                     message == null ? "" : Objects.requireNonNullElse(message.player(), ""),
                     message == null ? "" : message.text(),
-                    (double) (count * (index + 1) / size - count * index / size)));
+                    (double) (count * (index + 1) / size - count * index / size),
+                    message == null ? null : message.lang(),
+                    message == null ? Map.of() : message.tags()));
             samplesByMatch.put(match, sample);
           }
         });

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.client.MessageBatch;
 import dev.headstart.core.message.MessageFields;
+import dev.headstart.core.message.Tags;
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.workload.audit.BatchRecord;
 import dev.headstart.workload.trace.MessageSpan;
@@ -35,6 +36,8 @@ final class BatchEncoder {
       byte[] id = Arrays.copyOf(idPrefix, idPrefix.length + MAX_INDEX_DIGITS);
       Utf8Slice encodedPlayer = Utf8Slice.of(span.line().player());
       Utf8Slice encodedOwnText = Utf8Slice.of(span.line().text());
+      Utf8Slice ownLanguage = Utf8Slice.of(span.line().lang());
+      fields.tags.set(Tags.encodeMap(span.line().tags()));
       // The round trip replaces an unpaired surrogate, as in a tweet cut in mid-emoji, with "?".
       String player = encodedPlayer.toString();
       String ownText = encodedOwnText.toString();
@@ -45,6 +48,11 @@ final class BatchEncoder {
       for (long index = run.fromIndex(); index < run.toIndex(); index++) {
         fields.text.set(encodedOwnText);
         String text = texts.selectText(span, index, ownText, fields.text);
+        if (ownLanguage.isPresent() && text.equals(ownText)) {
+          fields.language.set(ownLanguage);
+        } else {
+          fields.language.clear(); // A text from the pool may be in any language.
+        }
         byte[] digits = INDEX_DIGITS[sent.addMessage(player, text, span.getScheduledTimeUs(index))];
         System.arraycopy(digits, 0, id, idPrefix.length, digits.length);
         fields.id.set(id, 0, idPrefix.length + digits.length);

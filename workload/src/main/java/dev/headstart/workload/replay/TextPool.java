@@ -10,6 +10,7 @@ import dev.headstart.workload.trace.TraceReader;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -82,8 +83,12 @@ final class TextPool {
 
   /** Estimates the encoded size of one message of {@code line}, at three bytes per character. */
   int estimateMessageBytes(MessageLine line) {
+    int labelLength = line.lang() == null ? 0 : line.lang().length() + 4;
+    for (Map.Entry<String, String> tag : line.tags().entrySet()) {
+      labelLength += tag.getKey().length() + tag.getValue().length() + 6;
+    }
     return 64
-        + 3 * (line.match().length() + line.player().length())
+        + 3 * (line.match().length() + line.player().length() + labelLength)
         + Math.max(3 * line.text().length(), maxTextBytes);
   }
 }

@@ -5,9 +5,11 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.Json;
 import dev.headstart.core.io.GzipStreams;
 import dev.headstart.core.io.UserFiles;
 import dev.headstart.core.message.Identifiers;
+import dev.headstart.core.message.Tags;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,8 +17,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +126,8 @@ public final class TraceReader implements LineSource {
     String player = "";
     String text = null;
     String event = null;
+    String lang = null;
+    Map<String, String> tags = Map.of();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       if (parser.nextToken() == JsonToken.VALUE_NULL) {
         continue;
@@ -134,6 +141,8 @@ public final class TraceReader implements LineSource {
         case "player" -> player = parseIdentifier(name);
         case "text" -> text = parseString(name);
         case "event" -> event = parseString(name);
+        case "lang" -> lang = parseIdentifier(name);
+        case "tags" -> tags = parseTags();
         default -> parser.skipChildren();
       }
     }
@@ -147,7 +156,26 @@ public final class TraceReader implements LineSource {
     if (text == null) {
       throw createError("a line needs either text or event");
     }
-    return new MessageLine(timeMs, match, player, text, weight);
+    return new MessageLine(timeMs, match, player, text, weight, lang, tags);
+  }
+
+  private Map<String, String> parseTags() throws IOException {
+    if (!parser.isExpectedStartObjectToken()) {
+      throw createError(
+          "tags must be an object of strings, found " + Json.describeToken(parser.currentToken()));
+    }
+    Map<String, String> tags = new LinkedHashMap<>(4);
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      if (parser.nextToken() != JsonToken.VALUE_NULL) {
+        tags.put(name, parseString("tags." + name));
+      }
+    }
+    try {
+      Tags.checkMap(tags);
+    } catch (InvalidInputException e) {
+      throw createError(String.valueOf(e.getMessage()));
+    }
+    return Collections.unmodifiableMap(tags);
   }
 
   private void checkTime(long timeMs) {

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 
 /** Writes a JSON Lines trace, with gzip if the file name ends in {@code .gz}. Not thread-safe. */
@@ -63,10 +64,24 @@ public final class TraceWriter implements AutoCloseable {
     }
     if (line instanceof MessageLine message) {
       generator.writeStringField("text", message.text());
+      writeLabels(message);
       writeWeight(message.weight());
     }
     generator.writeEndObject();
     generator.writeRaw('\n');
+  }
+
+  private void writeLabels(MessageLine message) throws IOException {
+    if (message.lang() != null) {
+      generator.writeStringField("lang", message.lang());
+    }
+    if (!message.tags().isEmpty()) {
+      generator.writeObjectFieldStart("tags");
+      for (Map.Entry<String, String> tag : message.tags().entrySet()) {
+        generator.writeStringField(tag.getKey(), tag.getValue());
+      }
+      generator.writeEndObject();
+    }
   }
 
   private void writeWeight(double weight) throws IOException {

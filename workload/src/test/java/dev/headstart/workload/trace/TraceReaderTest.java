@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -66,6 +67,9 @@ class TraceReaderTest {
       {"time_ms": 6, "match": "m1", "text": ["a"]} | text must be a string
       {"time_ms": 6, "match": "m1", "text": "", "weight": -1} | weight must be between
       {"time_ms": 6, "match": "m1" | invalid JSON
+      {"time_ms": 6, "match": "m1", "text": "", "tags": ["a"]} | tags must be an object
+      {"time_ms": 6, "match": "m1", "text": "", "tags": {"a": 1}} | tags.a must be a string
+      {"time_ms": 6, "match": "m1", "text": "", "tags": {"": "b"}} | a name of 0 bytes
       [1, 2] | one JSON object per line
       time_ms,match,text | invalid JSON
       """)
@@ -95,7 +99,7 @@ class TraceReaderTest {
     List<TraceLine> lines =
         List.of(
             FIRST_MESSAGE,
-            new MessageLine(6, "m1", "p9", "a\n\"b\"", 0.25),
+            new MessageLine(6, "m1", "p9", "a\n\"b\"", 0.25, "pt", Map.of("team", "home", "é", "")),
             new EventLine(6, "m2", "p1", MatchEventType.GOAL));
     TraceWriter.writeAll(new ArrayDeque<>(lines)::poll, file);
     assertThat(readAll(file)).isEqualTo(lines);
