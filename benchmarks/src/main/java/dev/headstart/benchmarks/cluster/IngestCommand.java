@@ -1,5 +1,6 @@
 package dev.headstart.benchmarks.cluster;
 
+import dev.headstart.benchmarks.TagMix;
 import dev.headstart.benchmarks.TextsOption;
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.client.ClientConfig;
@@ -80,7 +81,7 @@ public final class IngestCommand implements Callable<Integer> {
       throws IOException, InterruptedException, GeneralSecurityException, ExecutionException {
     try (BenchmarkCluster cluster =
         BenchmarkCluster.start(
-            LimitCommand.createConfig().with("series.tags", "[team, region]"), options)) {
+            LimitCommand.createConfig().with("series.tags", TagMix.NAMES.toString()), options)) {
       List<String> texts =
           TextsOption.readTexts(
               options.texts.prepareFile(cluster.getNodes().getConfig().node().dataDirectory()));

@@ -1,5 +1,6 @@
 package dev.headstart.benchmarks.cluster;
 
+import dev.headstart.benchmarks.TagMix;
 import dev.headstart.client.BatchSender;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.Message;
@@ -12,7 +13,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -26,9 +26,6 @@ final class IngestLoad {
   private static final int LINES_PER_CALL = 512;
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final List<String> REGIONS =
-      List.of("uk us in br ng es id de fr it mx ar jp za eg tr pl nl au ca".split(" ", -1));
-
   /** One producer's schedule: batches of uniformly random size, on average at {@code rate}. */
   record Schedule(int minBatchCount, int maxBatchCount, double rate, long endNs) {}
 
@@ -40,7 +37,7 @@ final class IngestLoad {
   private final List<Message> messages = new ArrayList<>();
   private final List<byte[]> lines = new ArrayList<>();
 
-  /** With {@code hasTags}, each message has one of two teams, and one of 20 uneven regions. */
+  /** With {@code hasTags}, each message has those of {@link TagMix}. */
   IngestLoad(List<String> texts, long seed, boolean hasTags) {
     SplittableRandom tagRandom = new SplittableRandom(seed).split();
     SplittableRandom random = new SplittableRandom(seed);
@@ -53,18 +50,11 @@ final class IngestLoad {
                     "m" + (isHot ? 1 : random.nextInt(1, 4)),
                     "p" + (isHot ? 9 : random.nextInt(22)),
                     text)
-                .withTags(hasTags ? drawTags(tagRandom) : Map.of());
+                .withTags(hasTags ? TagMix.drawTags(tagRandom) : Map.of());
         messages.add(message);
         lines.add(Json.encode(message));
       }
     }
-  }
-
-  private static Map<String, String> drawTags(SplittableRandom random) {
-    Map<String, String> tags = new LinkedHashMap<>();
-    tags.put("team", random.nextBoolean() ? "home" : "away");
-    tags.put("region", REGIONS.get((int) Math.pow(REGIONS.size() + 1, random.nextDouble()) - 1));
-    return tags;
   }
 
   /** Sends plain JSON Lines, as a producer in another language does. */

@@ -1,5 +1,6 @@
 package dev.headstart.benchmarks.stage;
 
+import dev.headstart.benchmarks.TagMix;
 import dev.headstart.benchmarks.TextsOption;
 import dev.headstart.broker.ingress.ParsedBatch;
 import dev.headstart.core.Json;
@@ -12,7 +13,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
@@ -33,10 +36,14 @@ public class SampleBatches {
       List<byte[]> blocks,
       List<byte[]> compressedBlocks) {}
 
-  private record Message(String match, String player, String id, String text) {}
+  private record Message(
+      String match, String player, String id, String text, @Nullable Map<String, String> tags) {}
 
   @Param("")
   public String textsFile = "";
+
+  @Param("false")
+  public boolean hasTags;
 
   private final List<Batch> batches = new ArrayList<>();
   private int batchIndex;
@@ -45,6 +52,7 @@ public class SampleBatches {
   public void createBatches() {
     List<String> texts = TextsOption.readTexts(Path.of(textsFile));
     SplittableRandom random = new SplittableRandom(1);
+    SplittableRandom tagRandom = new SplittableRandom(2);
     while (batches.size() < BATCH_COUNT) {
       StringBuilder lines = new StringBuilder();
       for (int index = 0; index < MESSAGE_COUNT; index++) {
@@ -54,7 +62,8 @@ public class SampleBatches {
                 "m" + (hotKey ? 1 : random.nextInt(1, 4)),
                 "p" + (hotKey ? 9 : random.nextInt(1, 23)),
                 "a" + (10_000_000 + batches.size() * MESSAGE_COUNT + index),
-                texts.get(random.nextInt(texts.size())));
+                texts.get(random.nextInt(texts.size())),
+                hasTags ? TagMix.drawTags(tagRandom) : null);
         lines.append(Json.MAPPER.valueToTree(message).toString()).append('\n');
       }
       byte[] body = lines.toString().getBytes(StandardCharsets.UTF_8);

@@ -1,12 +1,14 @@
 package dev.headstart.benchmarks.stage;
 
 import dev.headstart.benchmarks.ScratchDirectory;
+import dev.headstart.benchmarks.TagMix;
 import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.state.FileRepairer;
 import dev.headstart.broker.shard.state.LogEntry;
+import dev.headstart.broker.shard.state.SeriesSettings;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.broker.shard.state.StoredRecordReader;
@@ -38,7 +40,16 @@ public class ShardBenchmark {
 
   /** Each batch takes 1 ms of log clock, so this retention keeps a few full segments. */
   private static final LogEntry.Settings SETTINGS =
-      new LogEntry.Settings(8000, 0, (int) StorageConfig.DEFAULTS.segmentSize().bytes(), 1, 1, 0);
+      new LogEntry.Settings(
+          8000,
+          0,
+          (int) StorageConfig.DEFAULTS.segmentSize().bytes(),
+          1,
+          1,
+          0,
+          0,
+          0,
+          new SeriesSettings(TagMix.NAMES, /* isOnlyShard= */ true));
 
   private final List<List<ShardBlock.Chunk>> chunksByBatch = new ArrayList<>();
   private final float[] scores = new float[SampleBatches.MESSAGE_COUNT];

@@ -30,6 +30,9 @@ public final class StagesCommand implements Callable<Integer> {
   @Option(names = "--forks", paramLabel = "N", description = "JVMs per benchmark (default: 3).")
   int forkCount = 3;
 
+  @Option(names = "--tags", description = "Gives each message two tags, except in applyKeys.")
+  boolean hasTags;
+
   @Mixin TextsOption texts = new TextsOption();
 
   @Override
@@ -56,6 +59,7 @@ public final class StagesCommand implements Callable<Integer> {
     return new OptionsBuilder()
         .include(StagesCommand.class.getPackageName() + ".*(" + pattern + ")")
         .param("textsFile", textsFile)
+        .param("hasTags", Boolean.toString(hasTags))
         .mode(Mode.AverageTime)
         .timeUnit(TimeUnit.NANOSECONDS)
         .operationsPerInvocation(SampleBatches.MESSAGE_COUNT)
@@ -70,9 +74,10 @@ public final class StagesCommand implements Callable<Integer> {
         .build();
   }
 
-  private static void printSizes(String textsFile) {
+  private void printSizes(String textsFile) {
     SampleBatches batches = new SampleBatches();
     batches.textsFile = textsFile;
+    batches.hasTags = hasTags;
     batches.createBatches();
     SampleBatches.Batch batch = batches.getNextBatch();
     System.out.printf(

@@ -52,7 +52,7 @@ final class OpenLabels {
 
   private final Utf8Slice name = new Utf8Slice();
   private final Utf8Slice value = new Utf8Slice();
-  private SeriesHeader header;
+  private final SeriesHeader header;
   private @Nullable MatchRows[] rowsByMatchId = {};
   private byte[] labelBuffer = new byte[64];
   private int undecidedBytes;
@@ -170,10 +170,7 @@ final class OpenLabels {
 
   private void countModel(
       String model, int[] keyIds, int firstIndex, int endIndex, float[] scores, int start) {
-    if (header.mainModel().isEmpty()) {
-      header = new SeriesHeader(header.tags(), model);
-    }
-    if (!model.isEmpty() && model.equals(header.mainModel())) {
+    if (model.equals(header.mainModel())) {
       return;
     }
     int labelId = addLabel(SeriesHeader.MODEL_INDEX, Utf8Slice.of(model));

@@ -87,7 +87,7 @@ final class ScoreApplier {
       MessageTiming timing = arrivalTimes.computeTiming(offset, receivedMs, timeMs);
       OpenSecond totals = series.getOpenTotals();
       int start = (int) (offset - command.firstOffset());
-      OpenLabels labels = series.prepareLabels();
+      OpenLabels labels = series.prepareLabels(command.models()[start]);
       totals.addMessages(keyIds, command.scores(), start, timing, isCurrentFormat);
       labels.addMessages(
           keyIds,

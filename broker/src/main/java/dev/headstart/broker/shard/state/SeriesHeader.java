@@ -15,7 +15,8 @@ import java.util.List;
  * @param tags the counted tags, which rows name by their indexes: the language, the model, and
  *     those of {@code series.tags}. It is empty if a release before 0.5 wrote an entry of the
  *     second.
- * @param mainModel has no rows: its totals are those of the match, less those of the other models
+ * @param mainModel that of the first score. It has no rows: its totals are those of the match, less
+ *     those of the other models
  */
 record SeriesHeader(List<String> tags, String mainModel) {
   static final int LANGUAGE_INDEX = 0;

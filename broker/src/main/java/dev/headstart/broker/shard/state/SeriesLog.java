@@ -211,11 +211,11 @@ public final class SeriesLog {
   }
 
   /**
-   * Must precede {@link OpenSecond#addMessages}, because a second's first messages fix its tags.
+   * Must precede {@link OpenSecond#addMessages}, because a second's first messages fix its header.
    */
-  OpenLabels prepareLabels() {
+  OpenLabels prepareLabels(String firstModel) {
     if (openTotals.isEmpty() && writesCompactRecords) {
-      openLabels = createLabels(SeriesHeader.of(settings.tags(), ""));
+      openLabels = createLabels(SeriesHeader.of(settings.tags(), firstModel));
     }
     return openLabels;
   }
