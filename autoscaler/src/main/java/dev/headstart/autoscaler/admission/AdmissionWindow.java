@@ -163,6 +163,9 @@ final class AdmissionWindow {
     ScoringFrontier.Reading reading =
         frontier.readProgress(
             shards.stream().filter(shard -> shard.ageMs() <= deadlineMs).toList(), nowMs);
+    if (hasWaitingBatch) {
+      drain.recordWait(nowMs);
+    }
     admittedHistory.addSample(admittedCount, nowMs);
     long unsavedSinceMs = admittedHistory.findTimeMs(admittedCount - unsavedCount);
     if (hasWaitingBatch || nowMs - unsavedSinceMs > DrainMeter.PERIOD_MS) {
@@ -183,12 +186,10 @@ final class AdmissionWindow {
     long oldestMs = admittedHistory.findTimeMs(admittedCount - count + errorCount);
     admittedHistory.discardBefore(oldestMs);
     drain.addReading(
-        reading.drainedCount(),
+        reading,
         reading.pendingCount() + unsavedCount,
         Math.max(reading.lagMs(), nowMs - ageMs - oldestMs),
-        reading.lagMs(),
         hasWaitingBatch || overloadMs > 0,
-        hasWaitingBatch,
         isPathSuspect(),
         fleet.getCapacity(),
         nowMs);

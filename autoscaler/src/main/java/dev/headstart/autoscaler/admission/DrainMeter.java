@@ -25,6 +25,7 @@ final class DrainMeter {
   /** A rate that has proved too low stays known this long after its queue has gone. */
   private static final long SHORTAGE_MEMORY_MS = 10_000;
 
+  /** A latency that exceeds the earlier ones by this factor is rising. */
   private static final double RISE_RATIO = 1.05;
 
   private record Progress(long timeMs, double drainedCount, long latencyMs, double fleetCapacity) {}
@@ -40,8 +41,12 @@ final class DrainMeter {
   private long shortageEndMs = Long.MIN_VALUE;
   private long stallEndMs = Long.MIN_VALUE / 2;
   private long progressMs = Long.MIN_VALUE / 2;
+  private long waitMs = Long.MIN_VALUE / 2;
   private boolean isStanding;
   private boolean isStalled;
+
+  /** The rate up to the last commit if a queue stood then, however briefly it was measured. */
+  private double lastRate = Double.POSITIVE_INFINITY;
 
   /** Gaps and long-term rates before this time show only the demand. */
   private long queueStartMs;
@@ -56,28 +61,40 @@ final class DrainMeter {
   /**
    * Adds a reading.
    *
-   * @param newCount the messages that have drained since the previous reading
-   * @param latencyMs the age of the oldest of the {@code undrainedCount} other messages
-   * @param scoringLagMs the age of the oldest of those that are committed
+   * @param latencyMs the age of the oldest of the {@code undrainedCount} messages
    * @param isLimiting whether batches are waiting or being refused
+   * @param isOverloaded whether the {@link LatencyTarget} applies, and has to be measured
    */
   void addReading(
-      double newCount,
+      ScoringFrontier.Reading reading,
       double undrainedCount,
       long latencyMs,
-      long scoringLagMs,
       boolean isLimiting,
-      boolean hasWaitingBatch,
       boolean isOverloaded,
       double currentCapacity,
       long nowMs) {
-    progressMs = newCount > 0 ? nowMs : progressMs;
-    isStalled = Math.min(scoringLagMs, nowMs - progressMs) > maxLatencyMs;
+    double newCount = reading.drainedCount();
+    long gapMs = nowMs - progressMs;
+    isStalled = newCount == 0 && Math.min(reading.lagMs(), gapMs) > maxLatencyMs;
     peakLatencyMs = Math.max(peakLatencyMs, latencyMs);
     isStanding = queue.isStanding(peakLatencyMs, target.getPathLatencyMs());
     queueStartMs = isStanding ? queueStartMs : nowMs;
+    // A stall under a live leader, after a queue has begun to grow, is no failover.
+    if (newCount == 0
+        && reading.ageMs() < PERIOD_MS / 2
+        && gapMs > PERIOD_MS
+        && !Double.isFinite(rate)
+        && queue.isHigh(1000 * undrainedCount / lastRate)) {
+      rate = lastRate;
+      fleetCapacity = currentCapacity;
+    }
     if (newCount > 0) {
       drainedCount += newCount;
+      lastRate =
+          isStanding && !history.isEmpty()
+              ? computeRate(findStart(PERIOD_MS, nowMs), nowMs)
+              : Double.POSITIVE_INFINITY;
+      progressMs = nowMs;
       measureRate(undrainedCount, isOverloaded, nowMs);
       queue.addLatency(peakLatencyMs, isLimiting, nowMs);
       target.addLatency(peakLatencyMs, isOverloaded, nowMs);
@@ -93,17 +110,21 @@ final class DrainMeter {
       history.add(new Progress(nowMs, drainedCount, peakLatencyMs, currentCapacity));
       peakLatencyMs = latencyMs;
     }
-    // Waiting batches are a queue too, and would all enter at once.
-    if (!isStanding && !hasShortage(nowMs) && !hasWaitingBatch) {
+    if (!isStanding && !hasShortage(nowMs) && nowMs - waitMs > LONG_PERIOD_MS) {
       rate = Double.POSITIVE_INFINITY;
     }
   }
 
-  /** Only a standing queue proves a shortage, so refusals cannot prolong their own cause. */
+  /** Only a standing queue prolongs a shortage, so refusals cannot prolong their own cause. */
   void recordShortage(boolean isFirst, long nowMs) {
     if (isStanding || (isFirst && !hasShortage(nowMs))) {
       shortageEndMs = nowMs + SHORTAGE_MEMORY_MS;
     }
+  }
+
+  /** Keeps the rate known while batches wait for it, or they would all enter at once. */
+  void recordWait(long nowMs) {
+    waitMs = nowMs;
   }
 
   boolean hasShortage(long nowMs) {

@@ -54,9 +54,10 @@ final class LatencyTarget {
 
   double getTargetMs() {
     double pathMs = getPathLatencyMs();
-    double targetMs = pathMs + QUEUE_OF_DEADLINE * deadlineMs;
-    // On a longer path, refusals would keep no message on time.
-    return pathMs < maxLatencyMs ? Math.min(targetMs, (double) maxLatencyMs) : targetMs;
+    double queueMs = QUEUE_OF_DEADLINE * deadlineMs;
+    // A window that holds no more than the path cannot grow, and a longer path is late anyway.
+    double roomMs = pathMs < maxLatencyMs ? maxLatencyMs - pathMs : queueMs;
+    return pathMs + Math.max(queueMs / 2, Math.min(queueMs, roomMs));
   }
 
   /** Like {@link #getTargetMs}, but lower during a probe. */

@@ -67,6 +67,31 @@ class SlowdownTest {
     assertThat((double) source.scoredCount).isGreaterThan(0.9 * 90 * RATE * 0.3);
   }
 
+  /** Syncs get longer with each one, and the first long one looks like a failover. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.2, 0.3, 0.4, 0.6})
+  void isOnTimeTenSecondsAfterDisksBeginToSyncInGroups(double savedShare) {
+    cluster = new ModelCluster(3, 630);
+    offerLoad(30, 2);
+    cluster.pipeline.syncsInGroups = true;
+    offerLoad(10, savedShare);
+
+    offerLoad(120, savedShare);
+    assertOnTime();
+    assertThat((double) source.scoredCount).isGreaterThan(0.9 * 120 * RATE * savedShare);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/admission-window.md", withExceptions = AssertionError.class)
+  void isOnTimeFromTheStartWhenDisksSyncInGroups() {
+    cluster = new ModelCluster(3, 630);
+    offerLoad(30, 2);
+    cluster.pipeline.syncsInGroups = true;
+
+    offerLoad(60, 0.3);
+    assertOnTime();
+  }
+
   /** In each step, the brokers save between {@code minShare} and 0.8 less that of the traffic. */
   @ParameterizedTest
   @CsvSource({"100, 0.2", "1000, 0.25"})
