@@ -14,6 +14,7 @@ import dev.headstart.benchmarks.control.ControllerCommand;
 import dev.headstart.benchmarks.dispatch.DispatchCommand;
 import dev.headstart.benchmarks.kafka.ConnectCommand;
 import dev.headstart.benchmarks.kafka.KafkaCommand;
+import dev.headstart.benchmarks.kafka.LogCommand;
 import dev.headstart.benchmarks.stage.StagesCommand;
 import dev.headstart.cli.Main;
 import picocli.CommandLine.Command;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       ReadersCommand.class,
       FollowersCommand.class,
       KafkaCommand.class,
+      LogCommand.class,
       ConnectCommand.class,
       FailoverCommand.class,
       RetentionCommand.class,

@@ -15,6 +15,7 @@ import dev.headstart.system.broker.BrokerFault;
 import dev.headstart.system.broker.BrokerFaultRig;
 import dev.headstart.workload.replay.ReplayResult;
 import dev.headstart.workload.report.Report;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +66,7 @@ final class FailoverCommand implements Callable<Integer> {
   @Nullable Integer lane;
 
   @Mixin TextsOption texts = new TextsOption();
+  @Mixin CpuOption cpus = new CpuOption();
   @Mixin ConfigOptions configOptions = new ConfigOptions();
 
   @Override
@@ -91,7 +93,9 @@ final class FailoverCommand implements Callable<Integer> {
       System.out.println("Logs: " + directory);
       cluster.startStoppedNodes();
       new ClusterProbe(cluster).awaitReady(Duration.ofMinutes(3), status -> {});
-      return measureFaults(new BrokerFaultRig(cluster, rate.perSecond(), textsFile));
+      try (Closeable unused = cpus.pinProcesses(cluster.getBrokers())) {
+        return measureFaults(new BrokerFaultRig(cluster, rate.perSecond(), textsFile));
+      }
     } finally {
       cluster.closeAndDeleteData();
     }

@@ -110,6 +110,7 @@ public final class BenchmarkCluster implements AutoCloseable {
     System.out.println("Starting the cluster; seed " + options.seed);
     cluster.startStoppedNodes();
     new ClusterProbe(cluster).awaitReady(READY_TIMEOUT, status -> {});
+    resources.add(options.cpus.pinProcesses(cluster.getBrokers()));
     return new BenchmarkCluster(resources, options, cluster, textsFile);
   }
 
@@ -138,7 +139,7 @@ public final class BenchmarkCluster implements AutoCloseable {
             0,
             ReplaySettings.DEFAULT_DRAIN_TIMEOUT,
             part);
-    try (BrokerUsage usage = new BrokerUsage(cluster.getBrokers())) {
+    try (BrokerUsage usage = new BrokerUsage(this::listBrokerProcesses)) {
       ReplayResult result =
           Replayer.replayTrace(
               new ClusterProbe(cluster).getClientConfig(), settings, System.out::println);
@@ -153,7 +154,7 @@ public final class BenchmarkCluster implements AutoCloseable {
       List<BrokerUsage.Sample> samples = usage.getSamples();
       return new Measurement(
           result,
-          BrokerUsage.computePeakCores(samples, BrokerUsage.PEAK_WINDOW_SECONDS),
+          usage.getPeakCores(),
           BrokerUsage.computePeakCores(
               samples.stream().skip(WARM_UP_SECONDS).toList(), BrokerUsage.PEAK_WINDOW_SECONDS),
           BrokerUsage.computePeakCores(samples, samples.size() - 1),
@@ -164,6 +165,10 @@ public final class BenchmarkCluster implements AutoCloseable {
   @Override
   public void close() {
     resources.close();
+  }
+
+  List<Process> listBrokerProcesses() {
+    return cluster.getBrokers().stream().map(NodeProcess::getProcess).toList();
   }
 
   private static void copyLogs(LocalCluster cluster, Path outputDirectory) throws IOException {

@@ -1,6 +1,5 @@
 package dev.headstart.benchmarks.cluster;
 
-import dev.headstart.cli.local.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,14 +10,15 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Samples the CPU time that the operating system charges to the broker processes, each second. */
-final class BrokerUsage implements AutoCloseable {
+public final class BrokerUsage implements AutoCloseable {
   static final int PEAK_WINDOW_SECONDS = 5;
 
   record Sample(long timeNs, long cpuNs) {}
 
-  private final List<NodeProcess> brokers;
+  private final Supplier<List<Process>> brokers;
 
   /** Keeps the time of a process that has been replaced. */
   private final Map<Long, Long> cpuNsByPid = new HashMap<>();
@@ -26,13 +26,18 @@ final class BrokerUsage implements AutoCloseable {
   private final List<Sample> samples = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
-  BrokerUsage(List<NodeProcess> brokers) {
+  public BrokerUsage(Supplier<List<Process>> brokers) {
     this.brokers = brokers;
     var unused = timer.scheduleWithFixedDelay(this::addSample, 0, 1, TimeUnit.SECONDS);
   }
 
   List<Sample> getSamples() {
     return List.copyOf(samples);
+  }
+
+  /** Returns the cores of all brokers in the busiest {@link #PEAK_WINDOW_SECONDS}. */
+  public double getPeakCores() {
+    return computePeakCores(getSamples(), PEAK_WINDOW_SECONDS);
   }
 
   /** Returns the mean cores in use during the busiest run of {@code intervalCount} intervals. */
@@ -52,9 +57,8 @@ final class BrokerUsage implements AutoCloseable {
   /** Returns the largest resident set that any broker has had. Requires Linux. */
   double readPeakMemoryGib() throws IOException {
     long peakKib = 0;
-    for (NodeProcess broker : brokers) {
-      for (String line :
-          Files.readAllLines(Path.of("/proc/" + broker.getProcess().pid() + "/status"))) {
+    for (Process broker : brokers.get()) {
+      for (String line : Files.readAllLines(Path.of("/proc/" + broker.pid() + "/status"))) {
         if (line.startsWith("VmHWM:")) {
           peakKib = Math.max(peakKib, Long.parseLong(line.replaceAll("\\D", "")));
         }
@@ -69,8 +73,7 @@ final class BrokerUsage implements AutoCloseable {
   }
 
   private void addSample() {
-    for (NodeProcess broker : brokers) {
-      Process process = broker.getProcess();
+    for (Process process : brokers.get()) {
       process
           .info()
           .totalCpuDuration()

@@ -1,5 +1,6 @@
 package dev.headstart.benchmarks.cluster;
 
+import dev.headstart.benchmarks.CpuOption;
 import dev.headstart.benchmarks.TextsOption;
 import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.workload.replay.ReplaySettings;
@@ -14,7 +15,7 @@ public final class ClusterOptions {
   public long seed = ThreadLocalRandom.current().nextInt(1_000_000);
 
   @Option(names = "--tls", description = "Turns on tokens and TLS on every connection.")
-  boolean tls;
+  public boolean tls;
 
   @Option(
       names = "--producers",
@@ -35,5 +36,6 @@ public final class ClusterOptions {
   public Path outputDirectory = Path.of("target", "benchmark");
 
   @Mixin public TextsOption texts = new TextsOption();
+  @Mixin public CpuOption cpus = new CpuOption();
   @Mixin ConfigOptions config = new ConfigOptions();
 }

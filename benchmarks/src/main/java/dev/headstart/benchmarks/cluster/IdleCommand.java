@@ -37,7 +37,7 @@ public final class IdleCommand implements Callable<Integer> {
             .with("autoscaler.max_workers", "2");
     try (BenchmarkCluster cluster = BenchmarkCluster.start(config, options, brokerCount)) {
       for (int window = 0; window < windowCount; window++) {
-        try (BrokerUsage usage = new BrokerUsage(cluster.getNodes().getBrokers())) {
+        try (BrokerUsage usage = new BrokerUsage(cluster::listBrokerProcesses)) {
           Thread.sleep(WINDOW.toMillis());
           List<BrokerUsage.Sample> samples = usage.getSamples();
           System.out.printf(

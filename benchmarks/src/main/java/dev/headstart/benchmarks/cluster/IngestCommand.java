@@ -123,7 +123,7 @@ public final class IngestCommand implements Callable<Integer> {
               case PRODUCE -> load.sendLines(client, endNs);
             };
     ExecutorService threads = Executors.newCachedThreadPool();
-    try (BrokerUsage usage = new BrokerUsage(cluster.getNodes().getBrokers())) {
+    try (BrokerUsage usage = new BrokerUsage(cluster::listBrokerProcesses)) {
       long sentCount = 0;
       for (Future<Long> count :
           threads.invokeAll(Collections.nCopies(row.producerCount, producer))) {

@@ -50,7 +50,7 @@ public final class KeysCommand implements Callable<Integer> {
               options.texts.prepareFile(cluster.getNodes().getConfig().node().dataDirectory()));
       try (MixedLoad load = new MixedLoad(client, texts, options.producerCount, options.seed)) {
         for (KeyMix mix : mixes) {
-          try (BrokerUsage usage = new BrokerUsage(cluster.getNodes().getBrokers())) {
+          try (BrokerUsage usage = new BrokerUsage(cluster::listBrokerProcesses)) {
             String figures = load.runStep(mix, rate.perSecond(), duration);
             List<BrokerUsage.Sample> samples = usage.getSamples();
             System.out.printf(

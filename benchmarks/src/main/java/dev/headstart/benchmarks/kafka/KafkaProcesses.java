@@ -47,6 +47,10 @@ final class KafkaProcesses implements AutoCloseable {
         .collect(joining(","));
   }
 
+  List<Process> listBrokers() {
+    return List.copyOf(processes).subList(0, brokers.size());
+  }
+
   void launchBrokers() throws IOException {
     String voters =
         brokers.stream()
