@@ -40,9 +40,10 @@ final class AccessControl {
    * What a request's token permits.
    *
    * @param scope null unless the token is a tenant's
+   * @param isAnonymous whether the cluster has tokens, and the route needs none
    * @param isPermitted whether it still permits the same, for a response that outlasts a change
    */
-  record Access(@Nullable TenantScope scope, BooleanSupplier isPermitted) {
+  record Access(@Nullable TenantScope scope, boolean isAnonymous, BooleanSupplier isPermitted) {
     @Nullable String getTenantName() {
       return scope == null ? null : scope.getTenantName();
     }
@@ -82,7 +83,7 @@ final class AccessControl {
       @Nullable String urlToken) {
     AccessRole requiredRole = route.role();
     if (requiredRole == AccessRole.PUBLIC || watcher.isEmpty()) {
-      return new Access(null, () -> true);
+      return new Access(null, watcher.isPresent(), () -> true);
     }
     boolean isInUrl = authorization == null && urlToken != null;
     String token =
@@ -109,6 +110,7 @@ final class AccessControl {
     TenantScope scope = tenant == null ? null : requireScope(tenant, route);
     return new Access(
         scope,
+        /* isAnonymous= */ false,
         () ->
             selectGrant(tokens.findGrants(token), requiredRole, match)
                     .filter(current -> Objects.equals(current.tenant(), tenant))

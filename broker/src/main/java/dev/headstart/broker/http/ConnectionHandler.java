@@ -68,6 +68,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final Settings settings;
+  private final Runnable authorizationListener;
   private final Queue<HttpObject> pipelined = new ArrayDeque<>();
   private final ConnectionTimer timer;
 
@@ -87,8 +88,11 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private @Nullable String requestTenant;
   private @Nullable String connectionTenant;
   private boolean holdsConnectionPermit;
+  private boolean isAuthorized;
 
-  ConnectionHandler(Channel channel, Settings settings) {
+  /** {@code authorizationListener} runs once, at the first request that is not anonymous. */
+  ConnectionHandler(Channel channel, Settings settings, Runnable authorizationListener) {
+    this.authorizationListener = authorizationListener;
     this.channel = channel;
     this.settings = settings;
     timer = new ConnectionTimer(channel.eventLoop());
@@ -191,6 +195,10 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       throw e;
     }
     assignConnection(exchange.access().getTenantName());
+    if (!isAuthorized && !exchange.access().isAnonymous()) {
+      isAuthorized = true;
+      authorizationListener.run();
+    }
     if (continueExpected) {
       channel
           .writeAndFlush(
@@ -202,10 +210,13 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   /** Throws 503, and closes the connection after it, if {@code tenant} has used up its share. */
   private void assignConnection(@Nullable String tenant) {
     requestTenant = tenant;
-    if (tenant == null || tenant.equals(connectionTenant) || !holdsConnectionPermit) {
+    // The connection that this one has replaced may have released its permit only now.
+    holdsConnectionPermit = holdsConnectionPermit || settings.connectionPermits().tryAcquire(null);
+    if (tenant == null || tenant.equals(connectionTenant)) {
       return;
     }
-    if (!settings.connectionPermits().tryTransfer(connectionTenant, tenant)) {
+    if (!holdsConnectionPermit
+        || !settings.connectionPermits().tryTransfer(connectionTenant, tenant)) {
       keepAlive = false;
       scheduleTimeout(REFUSED_CONNECTION_TIMEOUT);
       throw ApiException.ofUnavailable(

@@ -39,8 +39,9 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 
 /**
- * Builds the pipeline of each accepted connection, and enforces {@code limits.max_connections}: a
- * few connections above the limit get a 503 that names it, and any others are closed at once.
+ * Builds the pipeline of each accepted connection, and enforces {@code limits.max_connections}. At
+ * the limit, a new connection replaces the oldest anonymous one. If there is none, a few get a 503
+ * that names the limit, and any others are closed at once.
  */
 final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private static final int MAX_EXCESS_CONNECTIONS = 64;
@@ -52,6 +53,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
 
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private final AnonymousConnections anonymous = new AnonymousConnections();
   private final int maxConnections;
   private final PauseDetector pauses;
   private final Optional<Supplier<SslContext>> tls;
@@ -155,6 +157,10 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     int excessCount = connectionCount.incrementAndGet() - maxConnections;
+    if (excessCount <= 0 || anonymous.closeOldestConnection()) {
+      excessCount = 0;
+      anonymous.addConnection(channel);
+    }
     channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
     if (excessCount > MAX_EXCESS_CONNECTIONS) {
       channel.close().addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
@@ -171,7 +177,10 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
                     .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                     .setMaxChunkSize(MAX_CONTENT_CHUNK_BYTES)));
     ConnectionHandler handler =
-        new ConnectionHandler(channel, excessCount > 0 ? excessSettings : normalSettings);
+        new ConnectionHandler(
+            channel,
+            excessCount > 0 ? excessSettings : normalSettings,
+            () -> anonymous.removeConnection(channel));
     cors.ifPresent(
         config ->
             channel

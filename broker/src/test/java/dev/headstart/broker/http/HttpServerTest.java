@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpServerTest {
   private static final String IN_FLIGHT = "headstart.http.in.flight.bytes";
@@ -386,6 +387,29 @@ class HttpServerTest {
     }
     server.waitForGauge("headstart.http.connections", 0);
     assertThat(server.sendGet("/healthz").statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "PUT /length/a HTT", "GET /unknown HTTP/1.1\r\n\r\n"})
+  void replacesAConnectionWithoutAnAuthorizedRequestAtTheLimit(String text) throws Exception {
+    restartServer("limits.max_connections", "3");
+    try (RawConnection authorized = server.openConnection()) {
+      authorized.sendText(formatPut("/length/a", 0, ""));
+      assertThat(authorized.readJsonResponse()).startsWith("HTTP/1.1 200");
+      try (RawConnection oldest = server.openConnection()) {
+        oldest.sendText(text);
+        server.waitForGauge("headstart.http.connections", 2);
+        try (RawConnection newest = server.openConnection()) {
+          newest.sendText(text);
+          server.waitForGauge("headstart.http.connections", 3);
+
+          assertThat(server.sendPut("/length/b", new byte[1]).statusCode()).isEqualTo(200);
+          server.waitForGauge("headstart.http.connections", 3);
+        }
+      }
+      authorized.sendText(formatPut("/length/a", 0, ""));
+      assertThat(authorized.readJsonResponse()).startsWith("HTTP/1.1 200");
+    }
   }
 
   @Test

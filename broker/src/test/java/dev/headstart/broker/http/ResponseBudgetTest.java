@@ -126,7 +126,10 @@ class ResponseBudgetTest {
             Duration.ofHours(1),
             request -> true,
             status -> {});
-    client.channel.pipeline().addLast(client, new ConnectionHandler(client.channel, settings));
+    client
+        .channel
+        .pipeline()
+        .addLast(client, new ConnectionHandler(client.channel, settings, () -> {}));
     client.channel.writeInbound(
         new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/large"),
         LastHttpContent.EMPTY_LAST_CONTENT);

@@ -20,8 +20,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TenantConnectionTest {
   private static final int MAX_CONNECTIONS = 8;
@@ -35,7 +38,10 @@ class TenantConnectionTest {
     for (int index = 0; index < MAX_CONNECTIONS; index++) {
       EmbeddedChannel channel = new EmbeddedChannel();
       channels.add(channel);
-      channel.pipeline().addLast(new ConnectionHandler(channel, settings)).fireChannelActive();
+      channel
+          .pipeline()
+          .addLast(new ConnectionHandler(channel, settings, () -> {}))
+          .fireChannelActive();
       HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/upload");
       head.headers().set("Authorization", "Bearer sky-0123456789abc").set("Content-Length", 100);
       channel.writeInbound(head);
@@ -45,6 +51,29 @@ class TenantConnectionTest {
 
     assertThat(channels).filteredOn(EmbeddedChannel::isOpen).hasSize(MAX_CONNECTIONS / 2);
     channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/upload, sky-0123456789abc, true",
+    "/upload, produce-0123456789abc, true",
+    "/upload, unknown-0123456789abc, false",
+    "/public, '', false"
+  })
+  void onlyAValidTokenProtectsAConnectionFromReplacement(
+      String path, String token, boolean isExpected, @TempDir Path directory) throws IOException {
+    AtomicBoolean isAuthorized = new AtomicBoolean();
+    EmbeddedChannel channel = new EmbeddedChannel();
+    ConnectionHandler handler =
+        new ConnectionHandler(channel, createSettings(directory), () -> isAuthorized.set(true));
+    channel.pipeline().addLast(handler).fireChannelActive();
+    HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, path);
+    head.headers().set("Authorization", "Bearer " + token).set("Content-Length", 100);
+
+    channel.writeInbound(head);
+
+    assertThat(isAuthorized.get()).isEqualTo(isExpected);
+    channel.finishAndReleaseAll();
   }
 
   private static ConnectionHandler.Settings createSettings(Path directory) throws IOException {
@@ -57,6 +86,7 @@ class TenantConnectionTest {
     HttpRouter router = new HttpRouter();
     router.addTenantRoute(
         "PUT", "/upload", AccessRole.PRODUCE, request -> new CompletableFuture<>());
+    router.addRoute("PUT", "/public", AccessRole.PUBLIC, request -> new CompletableFuture<>());
     InFlightBudget budget = new InFlightBudget(1 << 20);
     ExchangeFactory exchanges =
         new ExchangeFactory(

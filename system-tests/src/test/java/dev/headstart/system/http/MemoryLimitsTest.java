@@ -167,7 +167,8 @@ class MemoryLimitsTest {
   }
 
   private void exceedConnectionLimit() throws Exception {
-    try (ResourceStack unused = openConnections(MAX_CONNECTIONS + 200, "")) {
+    try (ResourceStack unused =
+        openConnections(MAX_CONNECTIONS + 200, "GET /healthz HTTP/1.1\r\n\r\n")) {
       TestCluster.waitUntil(
           "a new connection gets 503",
           () ->
