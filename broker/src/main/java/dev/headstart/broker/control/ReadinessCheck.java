@@ -31,6 +31,13 @@ final class ReadinessCheck {
 
   private static final double STATE_WARNING_SHARE = 0.7;
 
+  private static final String SLOW_BROKERS_MESSAGE =
+      "Batches below the ceiling get 429, because the brokers lack CPU, disk speed or memory. More workers would not help.";
+  private static final Readiness.Reason STALLED_LANE =
+      new Readiness.Reason(
+          Code.OVER_CAPACITY,
+          "Batches below the ceiling get 429, because scoring waits for a lane without a majority. Restart its brokers.");
+
   private final HeadstartConfig config;
   private final List<Readiness.Reason> reasons = new ArrayList<>();
 
@@ -39,7 +46,15 @@ final class ReadinessCheck {
   }
 
   Readiness getReadiness() {
-    return Readiness.fromReasons(reasons);
+    boolean lacksLane = reasons.stream().anyMatch(reason -> reason.code() == Code.LANE_UNAVAILABLE);
+    return Readiness.fromReasons(
+        reasons.stream()
+            .map(
+                reason ->
+                    lacksLane && reason.message().equals(SLOW_BROKERS_MESSAGE)
+                        ? STALLED_LANE
+                        : reason)
+            .toList());
   }
 
   void addReason(Code code, String message) {
@@ -153,7 +168,7 @@ final class ReadinessCheck {
       addReason(
           Code.OVER_CAPACITY,
           load.shortResource() == Refusal.Resource.BROKERS
-              ? "Batches below the ceiling get 429, because the brokers lack CPU, disk speed or memory. More workers would not help."
+              ? SLOW_BROKERS_MESSAGE
               : "Batches below the ceiling get 429, because the workers could not score them in time.");
     }
     if (load.refusedRateByReason().getOrDefault(Refusal.Reason.CEILING, 0.0) > 0) {

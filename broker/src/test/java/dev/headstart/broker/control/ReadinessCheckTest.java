@@ -88,6 +88,11 @@ class ReadinessCheckTest {
         4);
     assertReadiness(Verdict.NOT_READY, Code.OVER_CAPACITY);
     assertThat(check.getReadiness().listMessages()).last().asString().contains("the brokers lack");
+
+    check.addReason(Code.LANE_UNAVAILABLE, "Brokers [3, 4, 5] have no majority for lane-1.");
+    assertThat(check.getReadiness().listMessages())
+        .noneMatch(message -> message.contains("the brokers lack"))
+        .anyMatch(message -> message.contains("429, because scoring waits for a lane"));
   }
 
   @Test
