@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "plan",
     description = {
-      "Prints the fleet, reserve and disks that the ceiling needs, and a month's cost of each shipped deployment.",
+      "Prints the fleet, reserve, brokers and disks that the ceiling needs, and a month's cost of each shipped deployment.",
       "Exits 1 if max_workers cannot reach the ceiling, or the simulated night misses the contract."
     })
 final class PlanCommand implements Callable<Integer> {
@@ -120,6 +120,8 @@ final class PlanCommand implements Callable<Integer> {
     NightCostEstimate.Estimate estimate = night.estimateCost(config, baseline, coreHourPrice);
     printFleet(config, fleet, baseline);
     getOutput().printf("%n%s%n", estimate.description());
+    getOutput()
+        .printf("%n%s%n", BrokerSizing.compute(config).describeSize(config.prices().brokerCores()));
     double diskCost = printDisks(config, meanRateOption == null ? baseline : meanRateOption);
     printNetwork(ceiling);
     MonthCostEstimate.Inputs inputs =
