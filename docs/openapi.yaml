@@ -1349,7 +1349,7 @@ components:
             broker: {type: number}
             functions: {type: number, description: "The calls or instances of the function tier. Absent if 0."}
             estimated: {type: number, description: "The part of core_seconds that was billed afterwards, for times in which no broker ran. Absent if 0."}
-        matches: {type: array, items: {$ref: "#/components/schemas/MatchStatus"}, description: "Up to 16, chosen by alert and then by rate; /v1/status/matches has all. Each signal fires at 1."}
+        matches: {type: array, items: {$ref: "#/components/schemas/MatchStatus"}, description: "Up to 16: the eight busiest, and then those with an alert. /v1/status/matches has all. Each signal fires at 1."}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}, description: "The last 20 match events."}
         signal_records:
           type: array

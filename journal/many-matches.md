@@ -56,3 +56,9 @@ Now at most two stalls add to one backlog, which is what the planner leaves room
 The report read a row for every match and second, and charged each match for the default three hours, which exceeded its budget. The shards now sum the other matches by tenant, and the default range starts with the history.
 The shards still decode every row, so the time grows with the range times the number of matches. A report that ends now also waits 2 to 3 s for its last seconds to become final:
 in the run above it took 2.2 to 3.0 s, and with an earlier `to_ms` 0.6 to 0.8 s. The report of all 5,000 matches took 10 s and 20 MB.
+So a report of one match now ends 3 s ago unless `to_ms` says otherwise.
+
+## The status among many alerts
+
+The status had the 16 matches with an alert or the highest rate. On a cluster of 1,000 matches, 31 goals in small ones removed the largest match from the dashboard and the history, and the rows changed every second.
+The eight busiest now always stay, and the dashboard can page through all alerts. The history still copies only those 16, so a report lacks the other matches' alerts.

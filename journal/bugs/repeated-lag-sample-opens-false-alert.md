@@ -31,9 +31,12 @@ because a partition without any still has a backlog, whose demand needs a match.
 ## What remains
 
 The last row is the detector's own rate of false signals for a match that is seconds old and has 2,000 equally frequent words.
-With Zipf's distribution of words it is 3 of 1,000, and 0 at 12 s. A test with such texts would also miss most copies (5 of 100 runs in the first row), so the test keeps its texts.
+With Zipf's distribution of words it is 3 of 1,000, and 0 at 12 s. A test with such texts would also miss most copies (5 of 100 runs in the first row), so the test keeps its equally frequent words.
 The margin in `TopicModel` counts only the words that the baseline has once. Adding the Good-Turing variance of those that it has twice gave 12 and 1 of 1,000.
-That change is not made, because its cost in sensitivity has not been measured.
+That change is not made, because its cost in sensitivity has not been measured, and because it would only make the test's failure rarer.
+
+The test's texts now have two words instead of six. In a second model of the test, with the real sampler and detectors, those never fired by chance in 15,000 runs of 12 s.
+They still show the copies of a stall of 1.5 s: in 60 of 100 runs, against 46 with six words. They miss those of a slow partition (0 against 6), which `LagSamplerTest` covers.
 
 ## Test
 

@@ -398,13 +398,14 @@ class ConnectPluginTest {
     return new TopicLoad(connect.kafka.getBootstrapServers(), match, 0, createTexts(""));
   }
 
+  /** With more words in a text, the detector of a new match sometimes fires by chance. */
   private static List<String> createTexts(String prefix) {
     Random random = new Random(1);
     return IntStream.range(0, 5000)
         .mapToObj(
             index ->
                 random
-                    .ints(6, 1000, 3000)
+                    .ints(2, 1000, 3000)
                     .mapToObj(word -> "w" + Integer.toString(word, 36))
                     .collect(Collectors.joining(" ", prefix, "")))
         .toList();

@@ -39,6 +39,10 @@ final class ReportRoutes {
   private static final Duration MAX_REPORT_DURATION = Duration.ofHours(12);
 
   private static final Duration DEFAULT_REPORT_DURATION = Duration.ofHours(3);
+
+  /** A report reads 2 s beyond its range, and the latest second may not be final yet. */
+  private static final long UNSETTLED_MS = 3000;
+
   private static final int MAX_REPORT_REQUESTS = 3;
   private static final int USAGE_THREAD_COUNT = 4;
   private static final int MAX_USAGE_REQUESTS = 128;
@@ -115,8 +119,7 @@ final class ReportRoutes {
   }
 
   private CompletableFuture<ApiResponse> getReport(ApiRequest request) {
-    long toMs =
-        Math.min(request.getWholeNumber("to_ms", Long.MAX_VALUE), confirmedTimeMs.getAsLong());
+    long toMs = selectReportEndMs(request, confirmedTimeMs.getAsLong());
     long requestedFromMs =
         request.getWholeNumber("from_ms", toMs - DEFAULT_REPORT_DURATION.toMillis());
     boolean hasStart = request.getQueryParameter("from_ms").isPresent();
@@ -166,6 +169,15 @@ final class ReportRoutes {
                       ? ReportFiles.formatPage(statement.selectMatch(match.get()), MAX_PAGE_BYTES)
                       : ReportFiles.formatPage(statement, MAX_PAGE_BYTES));
         });
+  }
+
+  /** By default, one match's report ends where it need not wait for counts to become final. */
+  static long selectReportEndMs(ApiRequest request, long nowMs) {
+    long settledMs = nowMs - nowMs % 1000 - UNSETTLED_MS;
+    boolean endsEarly =
+        request.getQueryParameter("match").isPresent()
+            && request.getWholeNumber("from_ms", 0) < settledMs;
+    return Math.min(request.getWholeNumber("to_ms", endsEarly ? settledMs : nowMs), nowMs);
   }
 
   /** Returns the time of the first note if the whole history is younger than {@code fromMs}. */

@@ -51,8 +51,8 @@ export async function fetchMatchNames() {
 }
 
 /** Returns a page of all live matches, by name, and their `total`. */
-export function fetchLiveMatches(search, after, limit) {
-  return fetchJson(`v1/status/matches?${new URLSearchParams({ search, limit, ...(after && { after }) })}`);
+export function fetchLiveMatches(search, after, limit, alertsOnly = false) {
+  return fetchJson(`v1/status/matches?${new URLSearchParams({ search, limit, ...(alertsOnly && { alerts_only: true }), ...(after && { after }) })}`);
 }
 
 /** A browser removes these two names from a URL's path, even if they are percent-encoded. */

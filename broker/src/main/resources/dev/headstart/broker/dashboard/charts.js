@@ -23,7 +23,8 @@ function getSignalLevel(sample, signal) {
   const levels = sample.matches
     .filter(({ match }) => view.match === "" || match === view.match)
     .map(({ signals }) => signals[signal] ?? 0);
-  return Math.min(Math.max(0, ...levels), MAX_SIGNAL_LEVEL);
+  // A sample has only some matches, so the level of any other is unknown.
+  return view.match !== "" && levels.length === 0 ? null : Math.min(Math.max(0, ...levels), MAX_SIGNAL_LEVEL);
 }
 
 /** Shades alerts and bursts, and draws a line at each match event. */
@@ -51,11 +52,14 @@ function drawAnnotations(plot, withLabels) {
     const x = toX(time_ms);
     if ((view.match !== "" && match !== view.match) || x < bbox.left || x > bbox.left + bbox.width) continue;
     ctx.fillRect(x, bbox.top, 1, bbox.height);
-    const row = rowEnds.findIndex((end) => end < x);
-    if (!withLabels || row < 0) continue;
     const label = `${formatName(event)} ${match}`.slice(0, MAX_LABEL_LENGTH);
-    rowEnds[row] = x + 4 * devicePixelRatio + ctx.measureText(label).width;
-    ctx.fillText(label, x + 4 * devicePixelRatio, bbox.top + (9 + 13 * row) * devicePixelRatio);
+    const width = ctx.measureText(label).width + 8 * devicePixelRatio;
+    // The label of a recent event has room only to the left of its line.
+    const left = x + width > bbox.left + bbox.width ? x - width : x;
+    const row = rowEnds.findIndex((end) => end < left);
+    if (!withLabels || row < 0) continue;
+    rowEnds[row] = left + width;
+    ctx.fillText(label, left + 4 * devicePixelRatio, bbox.top + (9 + 13 * row) * devicePixelRatio);
   }
   ctx.restore();
 }

@@ -51,22 +51,26 @@ async function isLiveMatch(match) {
   return page.matches.some((live) => live.match === match);
 }
 
+function hasMatchFilter() {
+  return getElement("match-search").value !== "" || getElement("alerts-only").checked;
+}
+
 function renderMatchTable() {
   const isPaged = pageCursors.length > 0;
-  const search = getElement("match-search").value;
   renderMatches(isPaged ? matchPage.matches : status.matches, status.events, getElement("match").value,
-    search ? "No live match has that name." : "No match is live.");
+    hasMatchFilter() ? "No live match fits the filter." : "No match is live.");
   const shownCount = isPaged ? matchPage.matches.length : listLiveMatches().length;
   const hasMore = matchPage.total > shownCount;
-  getElement("previous-matches").disabled = pageCursors.length <= (search ? 1 : 0);
+  getElement("previous-matches").disabled = pageCursors.length <= (hasMatchFilter() ? 1 : 0);
   getElement("next-matches").disabled = isPaged ? matchPage.next == null : !hasMore;
   getElement("match-count").textContent = hasMore
-    ? `${shownCount} of ${matchPage.total}${isPaged ? `, page ${pageCursors.length} by name` : ", the busiest"}` : "";
+    ? `${shownCount} of ${matchPage.total}${isPaged ? `, page ${pageCursors.length} by name` : ""}` : "";
 }
 
 async function refreshMatches() {
   const cursors = pageCursors;
-  const page = await fetchLiveMatches(getElement("match-search").value, cursors.at(-1), cursors.length > 0 ? MATCHES_PER_PAGE : 1);
+  const page = await fetchLiveMatches(getElement("match-search").value, cursors.at(-1), cursors.length > 0 ? MATCHES_PER_PAGE : 1,
+    getElement("alerts-only").checked);
   if (cursors !== pageCursors) return;
   matchPage = page;
   renderMatchTable();
@@ -145,10 +149,11 @@ async function refreshDecisions() {
   renderDecisions((await fetchJson(`v1/decisions?limit=${DECISION_COUNT}`)).decisions);
 }
 
-/** Shows the topics of the selected match, or the strongest of each of the busiest matches. */
+/** Shows the topics of the selected match, or the strongest of each of the busiest or alerted matches. */
 async function refreshTopics() {
+  const alerted = status.matches.filter(({ terms }) => terms).map(({ match }) => match);
   const selected = getElement("match").value;
-  const matches = (selected ? [selected] : listLiveMatches().slice(0, CURVE_COUNT).sort()).filter(isAddressable);
+  const matches = (selected ? [selected] : [...new Set([...alerted, ...listLiveMatches()])].slice(0, CURVE_COUNT).sort()).filter(isAddressable);
   const lists = await Promise.all(matches.map(fetchTopics));
   if (selected !== getElement("match").value) return;
   renderTopics(lists.flatMap((topics) => topics.slice(0, selected ? undefined : TOPICS_PER_MATCH)), "No term is rising.");
@@ -175,7 +180,7 @@ async function refreshSentiment() {
   storedMatches = await fetchMatchNames();
   if (selected === getElement("match").value) {
     const shownCount = Math.min(matches.length, CURVE_COUNT);
-    const liveCount = Math.max(requested.length, getElement("match-search").value ? 0 : matchPage.total);
+    const liveCount = Math.max(requested.length, hasMatchFilter() ? 0 : matchPage.total);
     getElement("sentiment-note").textContent = [
       ...(shownCount < liveCount && !selected ? [`Showing the busiest ${shownCount} of ${liveCount} live matches.`] : []),
       ...(matches.length < requested.length ? ["A browser cannot request the scores of a match named . or .."] : []),
@@ -243,7 +248,9 @@ getElement("matches").addEventListener("click", ({ target }) => {
   selectMatch(match === getElement("match").value ? "" : match);
   getElement("match").dispatchEvent(new Event("change"));
 });
-getElement("match-search").addEventListener("input", ({ target }) => showMatchPage(target.value ? [""] : []));
+for (const id of ["match-search", "alerts-only"]) {
+  getElement(id).addEventListener("input", () => showMatchPage(hasMatchFilter() ? [""] : []));
+}
 getElement("previous-matches").addEventListener("click", () => showMatchPage(pageCursors.slice(0, -1)));
 getElement("next-matches").addEventListener("click", () => showMatchPage([...pageCursors, pageCursors.length > 0 ? matchPage.next : ""]));
 selectMatch(sessionStorage.getItem(SELECTION_KEY) ?? "");

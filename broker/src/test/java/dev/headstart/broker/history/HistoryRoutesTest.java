@@ -2,6 +2,7 @@ package dev.headstart.broker.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.RawConnection;
 import dev.headstart.broker.http.TestServer;
 import dev.headstart.broker.shard.HistoryStore;
@@ -12,10 +13,15 @@ import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.LatencyPage;
 import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.history.NotePage;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HistoryRoutesTest implements HistoryStore {
   private static final String LATENCIES = "/v1/history/latencies";
@@ -122,5 +128,24 @@ class HistoryRoutesTest implements HistoryStore {
   public CompletableFuture<LatencyPage> readLatencies(LatencyQuery query) {
     readCount.incrementAndGet();
     return page;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "match=m1, 97000",
+    "match=m1&from_ms=98000, 100400",
+    "match=m1&to_ms=100000, 100000",
+    "tenant=sky, 100400"
+  })
+  void oneMatchsReportEndsWhereItsCountsAreFinal(String query, long expectedEndMs) {
+    ApiRequest request =
+        new ApiRequest(
+            Map.of(),
+            new QueryStringDecoder("/?" + query).parameters(),
+            EmptyHttpHeaders.INSTANCE,
+            new byte[0],
+            null);
+
+    assertThat(ReportRoutes.selectReportEndMs(request, 100_400)).isEqualTo(expectedEndMs);
   }
 }

@@ -83,6 +83,17 @@ class PageFiguresTest {
   }
 
   @Test
+  void listsTheAlertsThatTheStatusOmits() throws Exception {
+    putJson("/v1/status/matches?alerts_only", Map.of("matches", describeMatches("m2"), "total", 1));
+    openDashboard("m1");
+
+    browser.findElement("#alerts-only").click();
+
+    browser.waitForText("#matches", "m2");
+    assertThat(readText("#matches")).doesNotContain("m1");
+  }
+
+  @Test
   void namesAnEventAsTheReasonOfAnAlert() throws Exception {
     openDashboard(
         List.of(

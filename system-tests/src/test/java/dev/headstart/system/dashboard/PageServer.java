@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the dashboard's files and a test's responses. An event stream gets only keep-alives. */
@@ -22,7 +23,10 @@ final class PageServer implements AutoCloseable {
   private static final Map<String, String> MEDIA_TYPES =
       Map.of("html", "text/html", "js", "text/javascript", "css", "text/css");
 
-  /** By decoded path, to which {@code ?after} is appended if the query has that parameter. */
+  /**
+   * By decoded path, to which {@code ?after} or {@code ?alerts_only} is appended if the query has
+   * that parameter.
+   */
   final Map<String, String> bodiesByPath = new ConcurrentHashMap<>();
 
   /** What a proxy answers in place of the API. */
@@ -72,7 +76,14 @@ final class PageServer implements AutoCloseable {
     if (path.equals("/v1/report")) {
       reportQueries.add(query);
     }
-    String body = bodiesByPath.get(query.contains("after=") ? path + "?after" : path);
+    String body =
+        bodiesByPath.get(
+            path
+                + Stream.of("after", "alerts_only")
+                    .filter(name -> query.contains(name + "="))
+                    .map(name -> "?" + name)
+                    .findFirst()
+                    .orElse(""));
     ProxyAnswer answer = proxyAnswer;
     try (exchange) {
       if (answer != null && path.startsWith("/v1/")) {

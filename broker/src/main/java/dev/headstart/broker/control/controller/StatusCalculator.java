@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Derives the published status figures from a decision and the fleet. Not thread-safe. */
 public final class StatusCalculator {
@@ -152,14 +153,27 @@ public final class StatusCalculator {
   }
 
   /**
-   * Returns at most {@code limit} of {@code matches}: those with an alert, and then the busiest.
+   * Returns at most {@code limit} of {@code matches}: half are the busiest, and those with an alert
+   * have priority for the rest.
    */
   static List<MatchStatus> describeMatches(List<MatchForecast> matches, int limit) {
-    return matches.stream()
-        .sorted(
-            Comparator.comparing((MatchForecast match) -> !match.alertSignals().isEmpty())
-                .thenComparingDouble(MatchForecast::measuredRate)
-                .reversed())
+    List<MatchForecast> busiestFirst =
+        matches.stream()
+            .sorted(Comparator.comparingDouble(MatchForecast::measuredRate).reversed())
+            .toList();
+    // Within an order of magnitude the name decides, or the noise of sparse rates would change the
+    // list every second.
+    Stream<MatchForecast> alerted =
+        matches.stream()
+            .filter(match -> !match.alertSignals().isEmpty())
+            .sorted(
+                Comparator.comparingInt(
+                        (MatchForecast match) ->
+                            -(int) Math.log10(Math.max(10, match.measuredRate())))
+                    .thenComparing(MatchForecast::match));
+    return Stream.concat(
+            Stream.concat(busiestFirst.stream().limit(limit / 2), alerted), busiestFirst.stream())
+        .distinct()
         .limit(limit)
         .map(StatusCalculator::describeMatch)
         .sorted(Comparator.comparing(MatchStatus::match))

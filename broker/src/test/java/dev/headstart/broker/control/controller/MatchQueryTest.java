@@ -13,10 +13,12 @@ import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.MatchStatus;
 import dev.headstart.core.control.MatchStatusPage;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MatchQueryTest {
   private static final TenantSettings TENANTS =
@@ -57,6 +59,26 @@ class MatchQueryTest {
   }
 
   @Test
+  void statusKeepsTheBusiestMatchesAmongManyAlertsOfSmallOnes() {
+    List<MatchForecast> matches =
+        IntStream.range(10, 70)
+            .mapToObj(
+                index ->
+                    new MatchForecast(
+                        "m" + index,
+                        Phase.QUIET,
+                        SignalReading.ofRates(new RateDetector()),
+                        index < 50 ? index % 4 : 1000 * index,
+                        1,
+                        index < 50 ? List.of(SignalKind.EVENT) : List.of()))
+            .toList();
+
+    assertThat(StatusCalculator.describeMatches(matches, 4))
+        .extracting(MatchStatus::match)
+        .containsExactly("m10", "m11", "m68", "m69");
+  }
+
+  @Test
   void pagesEndWithTheLastMatch() {
     MatchStatusPage first = new MatchQuery(null, "", false, "", 2).selectPage(MATCHES, TENANTS);
     MatchStatusPage second =
@@ -68,5 +90,27 @@ class MatchQueryTest {
         .containsExactly("sky-1", "sky-final");
     assertThat(second.total()).isEqualTo(4);
     assertThat(second.next()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/many-matches.md: the history copies the status's 16 matches",
+      withExceptions = AssertionError.class)
+  void matchesForTheHistoryIncludeEveryAlert() {
+    List<MatchForecast> matches =
+        IntStream.range(0, 40)
+            .mapToObj(
+                index ->
+                    new MatchForecast(
+                        "m" + index,
+                        Phase.ALERT,
+                        SignalReading.ofRates(new RateDetector()),
+                        1,
+                        1,
+                        List.of(SignalKind.EVENT)))
+            .toList();
+
+    assertThat(StatusCalculator.describeMatches(matches, StatusCalculator.MAX_MATCHES))
+        .hasSameSizeAs(matches);
   }
 }
