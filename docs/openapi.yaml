@@ -1673,7 +1673,7 @@ components:
         lanes_to_seal: {type: integer}
         unsettled_groups: {type: integer, description: "The groups without a leader, or with a reachable replica that is behind."}
         remaining_ms: {type: integer, description: "An estimate, which excludes the wait for a burst."}
-        waits_for_burst: {type: boolean, description: Whether the remaining steps start only after the expected burst.}
+        waits_for_burst: {type: boolean, description: Whether an expected burst may delay the next step.}
     Recovery:
       type: object
       required: [groups]

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,19 @@ class EndpointSetTest {
     assertThat(endpoints.selectEndpoint(new Affinity(1, URLS)).getUrl()).isEqualTo(URLS.get(1));
     getEndpoint(0).recordWrite(nowNs);
     assertThat(selectUrls()).isEqualTo(URLS);
+  }
+
+  @Test
+  void staysInItsZoneWhileABrokerThereIsHealthy() {
+    endpoints.setMembers(URLS, Set.of(URLS.get(2)));
+    assertThat(selectUrls()).containsOnly(URLS.get(2));
+    assertThat(endpoints.selectEndpointInAnyZone(new Affinity(0, List.of())).getUrl())
+        .isEqualTo(URLS.get(0));
+
+    getEndpoint(2).setLagging(true);
+    assertThat(selectUrls()).containsOnly(URLS.get(0), URLS.get(1));
+    getEndpoint(2).setLagging(false);
+    assertThat(selectUrls()).containsOnly(URLS.get(2));
   }
 
   @Test

@@ -35,8 +35,8 @@ public final class TestCluster implements AutoCloseable {
   private final LocalCluster nodes;
   private final ClusterProbe probe;
 
-  private TestCluster(HeadstartConfig config) throws IOException {
-    nodes = new LocalCluster(config);
+  private TestCluster(HeadstartConfig config, int zoneCount) throws IOException {
+    nodes = new LocalCluster(config, /* hasResidentHeaps= */ false, zoneCount);
     probe = new ClusterProbe(nodes);
   }
 
@@ -68,12 +68,19 @@ public final class TestCluster implements AutoCloseable {
   /** Starts a cluster on the data that {@code directory} already holds, if any. */
   public static TestCluster start(Path directory, HeadstartConfig config, int brokerCount)
       throws Exception {
+    return start(directory, config, brokerCount, /* zoneCount= */ 0);
+  }
+
+  /** A positive {@code zoneCount} acts like {@code local --zones}. */
+  public static TestCluster start(
+      Path directory, HeadstartConfig config, int brokerCount, int zoneCount) throws Exception {
     TestCluster cluster =
         new TestCluster(
             LocalCluster.configureLoopback(
                     config, LoopbackPorts.findFirstPort(brokerCount), brokerCount)
                 .with("node.warm_up", "false")
-                .with("node.data_directory", directory.toAbsolutePath().toString()));
+                .with("node.data_directory", directory.toAbsolutePath().toString()),
+            zoneCount);
     try {
       cluster.startStoppedNodes();
       return cluster;

@@ -102,7 +102,7 @@ final class PlacementReadiness {
             && !ZoneSpread.canSpread(usable, replicaCount)
         ? "The zones have too few brokers for %d replicas with at most %d in each; add brokers in other zones."
             .formatted(replicaCount, ZoneSpread.getFaultLimit(replicaCount))
-        : "Replicas move outside bursts; see 'headstart brokers wait'.";
+        : "Replicas move by themselves; see 'headstart brokers wait'.";
   }
 
   private static String joinNames(List<GroupView> groups) {

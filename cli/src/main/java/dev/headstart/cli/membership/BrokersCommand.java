@@ -101,7 +101,7 @@ public final class BrokersCommand {
   @Command(
       name = "drain",
       description =
-          "Moves the brokers' leaderships away, and their replicas too if enough machines and zones remain. The moves wait for the end of a burst.")
+          "Moves the brokers' leaderships away, and their replicas too if enough machines and zones remain. A burst delays the moves by up to replication.max_move_delay.")
   void drainBrokers(
       @Parameters(paramLabel = "ID", arity = "1..*") List<Integer> ids, @Mixin AdminClient admin)
       throws IOException, InterruptedException {

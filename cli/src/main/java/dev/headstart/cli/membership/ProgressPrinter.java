@@ -54,7 +54,7 @@ final class ProgressPrinter {
     return "About %s left%s; %s"
         .formatted(
             seconds < 120 ? seconds + " s" : Math.round(seconds / 60.0) + " min",
-            progress.waitsForBurst() ? " once no burst is expected" : "",
+            progress.waitsForBurst() ? ", plus any wait for a burst" : "",
             String.join(", ", parts));
   }
 

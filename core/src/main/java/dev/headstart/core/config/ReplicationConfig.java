@@ -15,6 +15,7 @@ import java.time.Duration;
  *     delete its entries
  * @param replaceAfter how long a broker is unreachable before its replicas are rebuilt on a spare
  * @param rebalanceAfter how long leaders and brokers must be stable before they are rebalanced
+ * @param maxMoveDelay how long bursts may delay a drain, a resize or the spreading over zones
  * @param rejoin which restarted replicas may continue while another is unreachable
  */
 public record ReplicationConfig(
@@ -24,6 +25,7 @@ public record ReplicationConfig(
     Duration segmentInterval,
     Duration replaceAfter,
     Duration rebalanceAfter,
+    Duration maxMoveDelay,
     Rejoin rejoin) {
   /** The values of {@code replication.rejoin}. */
   public enum Rejoin {
@@ -52,6 +54,7 @@ public record ReplicationConfig(
           Duration.ofSeconds(10),
           Duration.ofMinutes(5),
           Duration.ofSeconds(30),
+          Duration.ofMinutes(1),
           Rejoin.PROVEN);
 
   public ReplicationConfig {

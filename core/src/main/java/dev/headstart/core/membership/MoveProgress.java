@@ -7,7 +7,7 @@ package dev.headstart.core.membership;
  * @param bytesToCopy what those have yet to copy
  * @param unsettledGroups the groups without a leader, or with a reachable replica that is behind
  * @param remainingMs an estimate, which excludes the wait for a burst
- * @param waitsForBurst whether the remaining steps start only after the expected burst
+ * @param waitsForBurst whether an expected burst may delay the next step
  */
 public record MoveProgress(
     int replicaMoves,

@@ -151,6 +151,7 @@ public final class RaftTestGroup implements AutoCloseable {
                     defaults.segmentInterval(),
                     defaults.replaceAfter(),
                     defaults.rebalanceAfter(),
+                    defaults.maxMoveDelay(),
                     defaults.rejoin()),
                 transport,
                 getGuard(brokerId),

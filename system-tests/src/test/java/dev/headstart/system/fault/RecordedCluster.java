@@ -33,6 +33,16 @@ final class RecordedCluster implements AutoCloseable {
 
   RecordedCluster(String name, HeadstartConfig config, int brokerCount, ClassOverride... overrides)
       throws Exception {
+    this(name, config, brokerCount, /* zoneCount= */ 0, overrides);
+  }
+
+  RecordedCluster(
+      String name,
+      HeadstartConfig config,
+      int brokerCount,
+      int zoneCount,
+      ClassOverride... overrides)
+      throws Exception {
     this.name = name;
     overrideClasses(overrides);
     cluster = TestCluster.start(name, config, brokerCount);

@@ -50,9 +50,10 @@ final class LanePlanner {
       return Optional.empty();
     }
     if (active.size() > targetCount) {
-      // Adding a lane copies nothing, and helps in a burst. Sealing one would lower the capacity.
-      if (memberIds.stream()
-          .anyMatch(id -> view.findSample(id).orElseThrow().health().burstExpected())) {
+      // Sealing lowers the capacity, unless every broker holds every lane.
+      if (members.size() > topology.getReplicaCount()
+          && memberIds.stream()
+              .anyMatch(id -> view.findSample(id).orElseThrow().health().burstExpected())) {
         return Optional.empty();
       }
       Lane last = active.get(active.size() - 1);

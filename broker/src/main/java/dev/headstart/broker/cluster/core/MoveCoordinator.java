@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -67,12 +68,14 @@ final class MoveCoordinator {
   private final Map<GroupId, Map<Integer, Progress>> progressByGroup = new HashMap<>();
   private final Map<Integer, Long> stallTimesNs = new HashMap<>();
   private Map<GroupId, Long> handoverTimesNs = Map.of();
+  private final BurstDeferral deferral;
   private Set<Integer> drainingIds = Set.of();
   private long idleAtNs;
 
   MoveCoordinator(ReplicationConfig config, Consumer<ClusterAction> actions, long nowNs) {
     this.config = config;
     this.actions = actions;
+    deferral = new BurstDeferral(config.maxMoveDelay());
     idleAtNs = nowNs;
   }
 
@@ -103,22 +106,27 @@ final class MoveCoordinator {
       }
     }
     delayAfterDrain(view);
+    boolean burstExpected = own.health().burstExpected();
+    // A broker that leads nothing also counts the delay, because a drain may give it a group.
+    boolean isOverdue = burstExpected && deferral.recordTick(hasRequestedMove(view), view.nowNs);
     if (own.replicas().stream().noneMatch(ReplicaReport::leader)) {
       handoverTimesNs = Map.of();
       return;
     }
     MovePlanner planner = new MovePlanner(view, config);
     startHandovers(view, planner.planUnfitHandovers());
-    boolean burstExpected = own.health().burstExpected();
     if (runningMoves.isEmpty() && !isFollowUpDue(view) && view.nowNs - idleAtNs >= 0) {
-      planner.planMove(burstExpected).ifPresent(move -> startMove(view, move, null));
+      planner
+          .planMove(burstExpected)
+          .or(() -> isOverdue ? planner.planRequestedMove() : Optional.empty())
+          .ifPresent(move -> startMove(view, move, null));
     }
     // Ratis gives up on a silent incoming replica only while the group is idle, or with its
     // leadership.
     for (Move move : listMoves()) {
       if (move.changesVoters()
           && (detectStall(view, move) || planner.isTargetUnavailable(move))
-          && !burstExpected) {
+          && (!burstExpected || isOverdue)) {
         actions.accept(new ClusterAction.CommandReplica(move.group(), new ReplicaCommand.Resign()));
       }
     }
@@ -152,6 +160,11 @@ final class MoveCoordinator {
               move.group(), move.term(), Move.Kind.LEADERSHIP, selfId, move.toId(), move.reason()),
           nowNs + FOLLOW_UP_DELAY_NS);
     }
+  }
+
+  private boolean hasRequestedMove(ClusterView view) {
+    MovePlanner planner = new MovePlanner(view, config);
+    return planner.isCopying() || planner.planRequestedMove().isPresent();
   }
 
   private void delayAfterDrain(ClusterView view) {

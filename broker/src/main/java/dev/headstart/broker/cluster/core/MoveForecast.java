@@ -22,7 +22,7 @@ public final class MoveForecast {
   private static final long REPLICA_MOVE_MS = 1200;
 
   private static final long LEADER_MOVE_MS = 500;
-  private static final long LANE_CHANGE_MS = 300;
+  private static final long LANE_CHANGE_MS = 400;
   private static final long COPIED_BYTES_PER_MS = 100_000;
   private static final int MAX_MOVES_PER_GROUP = 16;
 
@@ -52,8 +52,7 @@ public final class MoveForecast {
       }
     }
     int laneChange = LanePlanner.countPendingLanes(view);
-    boolean isBlocked =
-        listRunningMoves().isEmpty() && new MovePlanner(view, config).planMove(true).isEmpty();
+    boolean isBlocked = listRunningMoves().isEmpty();
     return new MoveProgress(
         replicaMoveCount,
         bytes,
@@ -67,13 +66,17 @@ public final class MoveForecast {
             + Math.abs(laneChange) * LANE_CHANGE_MS
             + bytes / COPIED_BYTES_PER_MS,
         isBlocked
+            && isBurstExpected()
             && laneChange <= 0
-            && (laneChange < 0 || !moves.isEmpty())
-            && view.listReachableIds().stream()
-                .anyMatch(id -> view.findSample(id).orElseThrow().health().burstExpected()));
+            && (laneChange < 0
+                ? view.countBrokers() > requireNonNull(view.topology).getReplicaCount()
+                : new MovePlanner(view, config).planRequestedMove().isPresent()));
   }
 
-  /** Returns the running moves and those that follow, once brokers and leaders have been stable. */
+  /**
+   * Returns the running moves and those that follow, without the balancing that a burst delays
+   * indefinitely.
+   */
   List<Move> listMoves() {
     List<Move> moves = new ArrayList<>(listRunningMoves());
     List<BrokerView> brokers =
@@ -93,9 +96,12 @@ public final class MoveForecast {
             groups.computeIfPresent(
                 move.group().toString(), (name, group) -> applyMove(group, move)));
     while (moves.size() < MAX_MOVES_PER_GROUP * groups.size()) {
+      MovePlanner planner =
+          new MovePlanner(view, new ClusterLayout(brokers, List.copyOf(groups.values())), config);
       Move move =
-          new MovePlanner(view, new ClusterLayout(brokers, List.copyOf(groups.values())), config)
-              .planMove(false)
+          (isBurstExpected()
+                  ? planner.planMove(true).or(planner::planRequestedMove)
+                  : planner.planMove(false))
               .orElse(null);
       if (move == null) {
         break;
@@ -106,16 +112,19 @@ public final class MoveForecast {
     return moves;
   }
 
+  private boolean isBurstExpected() {
+    return view.findSample(view.getSelfId())
+        .filter(own -> own.health().burstExpected())
+        .isPresent();
+  }
+
   private List<Move> listRunningMoves() {
     return view.listReachableIds().stream()
         .flatMap(id -> requireNonNull(view.peers.get(id)).response().moves().stream())
         .toList();
   }
 
-  /**
-   * Lanes and balancing wait for stable brokers, and new lanes' leaders are spread once they are
-   * stable too.
-   */
+  /** Lanes wait for stable brokers, and balancing also for stable leaders. */
   private long computeStableWaitMs(List<Move> moves, int laneChange) {
     long stableMs = config.rebalanceAfter().toMillis();
     long brokerWaitMs =
@@ -125,7 +134,7 @@ public final class MoveForecast {
             .max()
             .orElse(0);
     if (laneChange != 0) {
-      return Math.max(0, brokerWaitMs) + (laneChange > 0 ? stableMs : 0);
+      return Math.max(0, brokerWaitMs);
     }
     if (moves.isEmpty()
         || !listRunningMoves().isEmpty()

@@ -2,6 +2,7 @@ package dev.headstart.broker.cluster.core;
 
 import static dev.headstart.broker.cluster.core.ReplicaPlacer.isCaughtUp;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ReplicationConfig;
@@ -95,7 +96,7 @@ public final class MovePlanner {
    * other lanes take its writes meanwhile, and a broker without one forwards all of its own.
    */
   Optional<Move> planMove(boolean burstExpected) {
-    if (layout.groups().stream().anyMatch(group -> group.incomingId() != null)) {
+    if (isCopying()) {
       return Optional.empty();
     }
     Optional<Move> repair =
@@ -106,13 +107,24 @@ public final class MovePlanner {
     if (repair.isPresent() || burstExpected) {
       return repair.or(() -> planLeaderBalance(GroupId.Kind.LANE));
     }
-    return planLeaderDrain()
-        .or(this::planResize)
-        .or(() -> planEvacuation((group, host) -> host.draining(), "its broker is draining"))
-        .or(this::planZoneRepair)
+    return planRequestedMove()
         .or(this::planReplicaBalance)
         .or(() -> planLeaderBalance(GroupId.Kind.SHARD))
         .or(() -> planLeaderBalance(GroupId.Kind.LANE));
+  }
+
+  /** Plans what an operator's change requires, which a burst delays only for a limited time. */
+  Optional<Move> planRequestedMove() {
+    return isCopying()
+        ? Optional.empty()
+        : planLeaderDrain()
+            .or(this::planResize)
+            .or(() -> planEvacuation((group, host) -> host.draining(), "its broker is draining"))
+            .or(this::planZoneRepair);
+  }
+
+  boolean isCopying() {
+    return layout.groups().stream().anyMatch(group -> group.incomingId() != null);
   }
 
   /**
@@ -346,7 +358,11 @@ public final class MovePlanner {
   /** The control group stays where it is: it costs little, and a move would start a new epoch. */
   private Optional<Move> planLeaderBalance(GroupId.Kind kind) {
     return getLedGroups()
-        .filter(group -> getKind(group) == kind && !group.sealed() && isStable(group.leaderAgeMs()))
+        .filter(group -> getKind(group) == kind && !group.sealed())
+        // The first leader of a lane is random, and has replaced none that failed.
+        .filter(
+            group ->
+                isStable(group.leaderAgeMs()) || (kind == GroupId.Kind.LANE && group.term() == 1))
         .flatMap(
             group ->
                 placer
@@ -359,7 +375,16 @@ public final class MovePlanner {
                         - countLeaders(move.group().kind(), move.toId())
                     > 1)
         .filter(move -> isStable(layout.findBroker(move.toId()).orElseThrow().stableMs()))
+        .filter(move -> hasReportedSinceElections(move.toId()))
         .findFirst();
+  }
+
+  /** A broker that has just frozen still looks reachable, and has lost its leaderships. */
+  private boolean hasReportedSinceElections(int brokerId) {
+    long reportAgeMs =
+        NANOSECONDS.toMillis(view.nowNs - requireNonNull(view.peers.get(brokerId)).requestedAtNs());
+    return layout.getGroupsOn(brokerId).stream()
+        .allMatch(group -> group.leaderId() != null && group.leaderAgeMs() >= reportAgeMs);
   }
 
   /** A leader first hands over, because removing it would cost an election timeout. */

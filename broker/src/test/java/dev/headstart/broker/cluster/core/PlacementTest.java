@@ -144,9 +144,38 @@ class PlacementTest {
     assertThat(planMove(false)).isEmpty();
     MoveProgress progress = computeProgress();
     assertThat(progress.lanesToAdd()).isEqualTo(6);
-    assertThat(progress.remainingMs())
-        .as("20 s for the broker, and 30 s for the leaders")
-        .isBetween(50_000L, 55_000L);
+    assertThat(progress.remainingMs()).as("broker 5 is stable in 20 s").isBetween(20_000L, 25_000L);
+  }
+
+  @Test
+  void anEndlessAlertDelaysADrainOnlyForTheLimit() {
+    createCluster("abcb", 1);
+    cluster.brokers.forEach(broker -> broker.burstExpected = true);
+    cluster.setMemberState(1, Topology.MemberState.DRAINING);
+    List<ClusterAction> actions = new ArrayList<>();
+    MoveCoordinator coordinator = new MoveCoordinator(ReplicationConfig.DEFAULTS, actions::add, 0);
+
+    for (;
+        actions.isEmpty() && cluster.nowNs < SECONDS.toNanos(600);
+        cluster.nowNs += SECONDS.toNanos(1)) {
+      ClusterView view = cluster.buildView(0);
+      coordinator.advanceMoves(view, view.findSample(0).orElseThrow());
+    }
+
+    assertThat(cluster.nowNs).isEqualTo(SECONDS.toNanos(61));
+    assertThat(coordinator.listMoves()).map(Move::toId).containsExactly(3);
+  }
+
+  @Test
+  void leadersAreNotBalancedOntoABrokerThatWasSilentThroughAnElection() {
+    createCluster("abc", 3);
+    cluster.placeGroup(GroupId.ofShard(2), 1, List.of(0, 1, 2));
+    assertThat(planMove(false)).map(Move::toId).contains(2);
+
+    cluster.brokers.get(2).silenceNs = 400_000_000;
+    cluster.brokers.get(1).leaderAgeMs = 100;
+    cluster.placeGroup(GroupId.ofShard(2), 1, List.of(0, 1, 2));
+    assertThat(planMove(false)).isEmpty();
   }
 
   @Test
@@ -156,7 +185,7 @@ class PlacementTest {
     assertThat(computeProgress().isComplete()).isTrue();
 
     cluster.setMemberState(0, Topology.MemberState.DRAINING);
-    cluster.brokers.get(1).burstExpected = true;
+    cluster.brokers.get(0).burstExpected = true;
     assertThat(computeProgress())
         .isEqualTo(new MoveProgress(1, 600_000_000, 1, 0, 0, 0, 7700, true));
   }

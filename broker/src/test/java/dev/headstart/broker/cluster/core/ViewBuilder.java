@@ -56,6 +56,7 @@ final class ViewBuilder {
     List<Move> moves = List.of();
     List<Integer> ineligibleIds = List.of();
     long reachableForNs = HOUR_NS;
+    long leaderAgeMs = NANOSECONDS.toMillis(HOUR_NS);
   }
 
   final List<Broker> brokers = new ArrayList<>();
@@ -107,7 +108,7 @@ final class ViewBuilder {
                 brokers.get(brokerId).fetchedBytes,
                 null,
                 leader,
-                NANOSECONDS.toMillis(HOUR_NS),
+                brokers.get(brokerId).leaderAgeMs,
                 false,
                 problem));
   }
