@@ -36,7 +36,8 @@ class PlacementFaultTest {
   private static final HeadstartConfig CONFIG =
       TestCluster.createPacedConfig()
           .with("cluster.shards", "2")
-          .with("replication.rebalance_after", "2s");
+          .with("replication.rebalance_after", "2s")
+          .with("replication.max_move_delay", "2s");
 
   @Test
   void losesAZonesBrokersAndAgentAndThenRestartsAnotherBroker() throws Exception {
@@ -149,6 +150,8 @@ class PlacementFaultTest {
               .toList();
       failed.subList(0, 2).forEach(NodeProcess::kill);
       run.waitForOutput();
+      TestCluster.waitUntil(
+          "both are unreachable", () -> cluster.fetchLayout().listUnreachableIds().size() == 2);
       FileTrees.deleteRecursively(failed.get(0).getDataDirectory());
       failed.get(0).start();
       TestCluster.waitUntil(
