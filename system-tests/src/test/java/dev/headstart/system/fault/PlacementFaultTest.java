@@ -41,24 +41,15 @@ class PlacementFaultTest {
 
   @Test
   void losesAZonesBrokersAndAgentAndThenRestartsAnotherBroker() throws Exception {
-    try (ResourceStack resources = new ResourceStack()) {
-      RecordedCluster run =
-          resources.add(
-              new RecordedCluster(
-                  "zone-loss", CONFIG.with("replication.replace_after", "2s"), 6, ZONE_COUNT));
+    try (RecordedCluster run =
+        new RecordedCluster(
+            "zone-loss", CONFIG.with("replication.replace_after", "2s"), 6, ZONE_COUNT)) {
       TestCluster cluster = run.getCluster();
       assertSpread(cluster.fetchLayout(), 3);
       int leaderId = waitForShardLeaderId(cluster);
-      String zone = LocalCluster.getZoneName(leaderId, ZONE_COUNT);
-      // The first agent's workers hold the whole fleet until it stops, so they all move to the
-      // zone.
-      run.getAgent().kill();
-      NodeProcess agent =
-          startNode(run, resources, "agent", "zoned-agent", "--set=node.zone=" + zone);
-      run.waitForOutput();
+      NodeProcess agent = cluster.getNodes().getAgents().get(leaderId % ZONE_COUNT);
       TestCluster.waitUntil(
           "the zone has workers", () -> agent.getProcess().children().findAny().isPresent());
-      run.getAgent().start();
 
       List<ProcessHandle> lost = new ArrayList<>(agent.getProcess().children().toList());
       Stream.of(agent, cluster.getBroker(leaderId), cluster.getBroker((leaderId + ZONE_COUNT) % 6))
@@ -98,10 +89,9 @@ class PlacementFaultTest {
       for (BrokerAddress address : addresses.subList(3, 6)) {
         int id = address.id();
         added.add(
-            startNode(
+            startBroker(
                 run,
                 resources,
-                "broker",
                 "broker-" + id,
                 "--id=" + id,
                 "--set=node.zone=" + LocalCluster.getZoneName(id, ZONE_COUNT),
@@ -217,15 +207,15 @@ class PlacementFaultTest {
     return run.getAgent().getDataDirectory().resolveSibling("generated.yaml");
   }
 
-  private static NodeProcess startNode(
-      RecordedCluster run, ResourceStack resources, String command, String name, String... options)
+  private static NodeProcess startBroker(
+      RecordedCluster run, ResourceStack resources, String name, String... options)
       throws IOException {
     Path configFile = getConfigFile(run);
     NodeProcess node =
         new NodeProcess(
             name,
             configFile.getParent(),
-            Stream.concat(Stream.of(command, "--config=" + configFile), Stream.of(options))
+            Stream.concat(Stream.of("broker", "--config=" + configFile), Stream.of(options))
                 .toList());
     node.start();
     resources.add(
