@@ -45,7 +45,7 @@ final class RecordedCluster implements AutoCloseable {
       throws Exception {
     this.name = name;
     overrideClasses(overrides);
-    cluster = TestCluster.start(name, config, brokerCount);
+    cluster = TestCluster.start(TestCluster.createDirectory(name), config, brokerCount, zoneCount);
     recorder =
         new LoadRecorder(
             cluster.getNodes().getUrls(), config.cluster().shards(), PRODUCER_COUNT, BASELINE_RATE);
