@@ -146,6 +146,7 @@ paths:
             later received_ms, or else like latest. An offset may have the suffix @TIME_MS, a received_ms
             that no earlier record of the shard exceeded, as in Headstart-Resume-From.
           schema: {type: string, default: earliest}
+        - {name: to_ms, in: query, description: "Ends the stream after the records with a lower received_ms. It waits for them unless follow is false.", schema: {type: integer, format: int64, minimum: 0}}
         - {name: match, in: query, schema: {type: string}, example: m1}
         - {name: player, in: query, schema: {type: string}, example: p9}
         - {name: shard, in: query, description: Comma-separated shard numbers., schema: {type: string}, example: "0,1,2"}
@@ -177,7 +178,7 @@ paths:
             Headstart-Resume-From: {required: true, description: "The starting offsets with times, as a value for from.", schema: {type: string}}
             Headstart-Missing: {description: "The ranges of received_ms of which requested data is missing, as in 1000-5000;reason=expired, 8000-9000;reason=lost. An event stream repeats each as an event named missing.", schema: {type: string}}
             Headstart-Filtered: {description: "Present if the token is a tenant's, so that offsets have gaps.", schema: {type: boolean}}
-            Headstart-End-Offsets: {description: "With follow=false, the offsets at which the response ends.", schema: {type: string}}
+            Headstart-End-Offsets: {description: "With follow=false, or with to_ms once they are known, the offsets at which the response ends.", schema: {type: string}}
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/ScoredMessage"}}
             text/event-stream: {schema: {type: string}}

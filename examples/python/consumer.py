@@ -19,25 +19,26 @@ from brokers import NETWORK_ERRORS, Brokers, RequestError, add_broker_arguments
 from lag import LagDetector, start_polling
 
 
-def read_scores(brokers: Brokers, position: str) -> Iterator[dict[str, Any]]:
+def read_scores(brokers: Brokers, position: str, to_ms: int | None = None) -> Iterator[dict[str, Any]]:
     """Yields records from position on: "earliest", "latest" or a list such as "0:18,1:43".
 
+    With to_ms, ends after the records that were received before that Unix time.
     Raises RequestError if a recovery of the cluster has removed records that were yielded.
     """
     detector = LagDetector()
     stop_event = start_polling(brokers, detector)
     try:
-        yield from _follow_streams(brokers, position, detector)
+        yield from _follow_streams(brokers, position, "" if to_ms is None else f"&to_ms={to_ms}", detector)
     finally:
         stop_event.set()
 
 
 def _follow_streams(
-    brokers: Brokers, position: str, detector: LagDetector
+    brokers: Brokers, position: str, end_query: str, detector: LagDetector
 ) -> Iterator[dict[str, Any]]:
     reported_missing = ""
     while True:
-        response = brokers.open_response("GET", f"/v1/scores?from={urllib.parse.quote(position)}")
+        response = brokers.open_response("GET", f"/v1/scores?from={urllib.parse.quote(position)}{end_query}")
         # The header also covers the shards that send no record before the broker fails.
         header = response.getheader("Headstart-Resume-From", "")
         entries = {
@@ -51,6 +52,11 @@ def _follow_streams(
         if missing and missing != reported_missing:
             print(f"warning: records of these Unix times are missing: {missing}", file=sys.stderr)
             reported_missing = missing
+        # A proxy can make a broken stream look complete, so only the next response proves the end.
+        ends = re.findall(r"(\d+):(\d+)", response.getheader("Headstart-End-Offsets", "")) if end_query else []
+        if len(ends) == len(entries) and all(entries[int(shard)][0] >= int(end) for shard, end in ends):
+            response.read()
+            return
         cause = "the stream ended"
         is_slow = False
         detector.reset_windows()
@@ -83,10 +89,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_broker_arguments(parser)
     parser.add_argument("--from", dest="position", default="earliest", help="where to start")
+    parser.add_argument("--to-ms", type=int, help="end after the records received before this Unix time")
     arguments = parser.parse_args()
     try:
         brokers = Brokers(arguments.url, arguments.credentials, "consume", arguments.discovery)
-        for record in read_scores(brokers, arguments.position):
+        for record in read_scores(brokers, arguments.position, arguments.to_ms):
             print(json.dumps(record), flush=True)
     except (RequestError, OSError) as error:
         sys.exit(str(error))

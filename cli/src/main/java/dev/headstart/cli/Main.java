@@ -3,6 +3,7 @@ package dev.headstart.cli;
 import dev.headstart.cli.backup.BackupCommand;
 import dev.headstart.cli.backup.RestoreCommand;
 import dev.headstart.cli.client.ConsumeCommand;
+import dev.headstart.cli.client.ExportCommand;
 import dev.headstart.cli.client.MergeReplayCommand;
 import dev.headstart.cli.client.ProduceCommand;
 import dev.headstart.cli.client.RecordCommand;
@@ -70,6 +71,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       // Clients.
       ProduceCommand.class,
       ConsumeCommand.class,
+      ExportCommand.class,
       StatusCommand.class,
       ReplayCommand.class,
       MergeReplayCommand.class,

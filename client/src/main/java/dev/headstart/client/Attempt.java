@@ -63,6 +63,9 @@ final class Attempt implements Closeable {
         new HttpUriRequestBase(
             request.method(), URI.create(endpoint.getUrl() + request.formatTarget()));
     httpRequest.setEntity(request.body());
+    if (request.idempotencyKey() != null) {
+      httpRequest.setHeader("Idempotency-Key", request.idempotencyKey());
+    }
     String token = config.findToken(request.role());
     if (token != null) {
       httpRequest.setHeader("Authorization", "Bearer " + token);

@@ -4,6 +4,7 @@ import dev.headstart.core.Json;
 import dev.headstart.core.control.RisingTerm;
 import dev.headstart.core.control.TopicList;
 import dev.headstart.core.message.LatestSums;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -124,6 +125,30 @@ public final class HeadstartClient implements AutoCloseable {
   public BatchSender createBatchSender(String producerId) {
     return new BatchSender(
         transport, producerId, new Affinity(nextAffinity.getAndIncrement(), List.of()));
+  }
+
+  /**
+   * Saves {@code messages} exactly once without a producer id, with failover and retries of 429. It
+   * suits a stateless caller, such as a request handler; a {@link Producer} is faster.
+   *
+   * @param idempotencyKey printable ASCII. A call with the same key and messages, from any process
+   *     and within {@code storage.idempotency_window}, adds nothing. So repeat a call that has
+   *     failed.
+   * @throws RequestRejectedException with status 409 if the key was used with other messages
+   */
+  public PostResult postMessages(List<Message> messages, String idempotencyKey) throws IOException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    for (Message message : messages) {
+      body.writeBytes(message.encodeJson());
+      body.write('\n');
+    }
+    return postJson(body.toByteArray(), idempotencyKey, PostResult.InvalidPolicy.FAIL);
+  }
+
+  /** Like {@link #postMessages}, for JSON Lines, a JSON array or one JSON object. */
+  public PostResult postJson(byte[] json, String idempotencyKey, PostResult.InvalidPolicy policy)
+      throws IOException {
+    return MessagePoster.postJson(transport, json, idempotencyKey, policy);
   }
 
   /**

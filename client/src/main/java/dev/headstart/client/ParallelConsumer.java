@@ -95,7 +95,7 @@ public final class ParallelConsumer implements ScoreSource {
         } else if (failure != null) {
           close();
           throw failure instanceof IOException e ? e : new IOException(failure);
-        } else if (!endOffsets.isEmpty() && position.hasReached(endOffsets)) {
+        } else if (hasReachedEnd()) {
           close();
           break;
         } else if (waitNs <= 0) {
@@ -109,6 +109,20 @@ public final class ParallelConsumer implements ScoreSource {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** The end for a time in the future is known only to the stripes. */
+  private boolean hasReachedEnd() {
+    return endOffsets.isEmpty()
+        ? queuesByShard.values().stream()
+            .flatMap(List::stream)
+            .allMatch(queue -> queue.getLowerBound() == Long.MAX_VALUE)
+        : position.hasReached(endOffsets);
+  }
+
+  @Override
+  public Map<Integer, Long> getEndOffsets() {
+    return endOffsets;
   }
 
   @Override

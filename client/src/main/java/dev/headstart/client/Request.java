@@ -17,7 +17,17 @@ record Request(
     String method,
     String target,
     @Nullable HttpEntity body,
-    @Nullable Long batchStartMs) {
+    @Nullable Long batchStartMs,
+    @Nullable String idempotencyKey) {
+  Request(
+      Role role,
+      String method,
+      String target,
+      @Nullable HttpEntity body,
+      @Nullable Long batchStartMs) {
+    this(role, method, target, body, batchStartMs, null);
+  }
+
   Request(Role role, String method, String target, @Nullable HttpEntity body) {
     this(role, method, target, body, null);
   }

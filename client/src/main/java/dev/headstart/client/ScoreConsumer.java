@@ -21,6 +21,7 @@ public final class ScoreConsumer implements ScoreSource {
   private static final Logger LOG = LoggerFactory.getLogger(ScoreConsumer.class);
 
   private static final String RESUME_HEADER = "Headstart-Resume-From";
+  private static final String END_HEADER = "Headstart-End-Offsets";
 
   private record OpenStream(Attempt attempt, StreamDecoder decoder) {}
 
@@ -71,6 +72,7 @@ public final class ScoreConsumer implements ScoreSource {
   @Override
   public List<ScoredMessage> pollMessages() throws IOException {
     Failover failover = createFailover();
+    boolean hasAskedForEnd = false;
     while (!finished) {
       OpenStream current = stream;
       if (current == null) {
@@ -85,8 +87,17 @@ public final class ScoreConsumer implements ScoreSource {
       List<ScoredMessage> messages;
       try {
         messages = current.decoder().readMessages();
+        if (messages == null
+            && endOffsets.isEmpty()
+            && subscription.toMs() != null
+            && !hasAskedForEnd) {
+          // The next response names the end, if this one has reached it.
+          hasAskedForEnd = true;
+          closeStream();
+          continue;
+        }
         // A proxy can turn a broken stream into one that ends normally.
-        if (messages == null && (subscription.follow() || !position.hasReached(endOffsets))) {
+        if (messages == null && (endOffsets.isEmpty() || !position.hasReached(endOffsets))) {
           throw new EOFException("the scores stream ended early, at " + position);
         }
       } catch (IOException e) {
@@ -97,7 +108,7 @@ public final class ScoreConsumer implements ScoreSource {
         continue;
       }
       if (messages != null) {
-        if (subscription.follow() && !messages.isEmpty()) {
+        if (endOffsets.isEmpty() && !messages.isEmpty()) {
           reopenStreamIfSlow(current.attempt().getEndpoint(), messages.get(messages.size() - 1));
         }
         return advanceOffsets(messages, current.decoder().getPosition());
@@ -140,8 +151,8 @@ public final class ScoreConsumer implements ScoreSource {
     return missingRanges;
   }
 
-  /** Returns where each shard ends, or nothing with {@code follow} on. */
-  Map<Integer, Long> getEndOffsets() {
+  @Override
+  public Map<Integer, Long> getEndOffsets() {
     return Map.copyOf(endOffsets);
   }
 
@@ -194,11 +205,14 @@ public final class ScoreConsumer implements ScoreSource {
     }
     try {
       boolean hasTimes = attempt.findHeader(RESUME_HEADER) != null;
+      if (endOffsets.isEmpty()
+          && (!subscription.follow()
+              || (subscription.toMs() != null && attempt.findHeader(END_HEADER) != null))) {
+        endOffsets.putAll(attempt.parsePosition(END_HEADER).copyOffsets());
+      }
       if (position.isEmpty()) {
         ScorePosition start = attempt.parsePosition(hasTimes ? RESUME_HEADER : "Headstart-Offsets");
-        if (!subscription.follow()) {
-          endOffsets.putAll(attempt.parsePosition("Headstart-End-Offsets").copyOffsets());
-        }
+
         position.advanceTo(start, Map.of());
       } else if (hasTimes) {
         // A stream ends where a recovery made the offsets jump, and the next starts after that.

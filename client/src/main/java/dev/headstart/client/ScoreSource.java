@@ -18,11 +18,14 @@ public interface ScoreSource extends AutoCloseable {
    */
   List<ScoredMessage> pollMessages() throws IOException;
 
-  /** Returns whether the consumer is closed, or has read everything with {@code follow} off. */
+  /** Returns whether the consumer is closed, or has reached the end of its subscription. */
   boolean isFinished();
 
   /** Returns each shard's offset after the records returned or filtered out so far. */
   Map<Integer, Long> getNextOffsets();
+
+  /** Returns where each shard ends, or nothing while that is unknown or there is no end. */
+  Map<Integer, Long> getEndOffsets();
 
   /** Returns the value of {@code from} that resumes after the records returned so far. */
   String formatPosition();

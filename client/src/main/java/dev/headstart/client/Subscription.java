@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param match the only match to read; null for all
  * @param follow false to end after everything that was scored when the consumer opened
  * @param player the only player to read; null for all
+ * @param toMs ends after the records that were received before this Unix time, and waits for it
+ *     unless {@code follow} is false; null for no such end. Corrections do not take it.
  */
 public record Subscription(
     String from,
@@ -21,7 +23,18 @@ public record Subscription(
     @Nullable String match,
     boolean follow,
     Stripe stripe,
-    @Nullable String player) {
+    @Nullable String player,
+    @Nullable Long toMs) {
+  public Subscription(
+      String from,
+      List<Integer> shards,
+      @Nullable String match,
+      boolean follow,
+      Stripe stripe,
+      @Nullable String player) {
+    this(from, shards, match, follow, stripe, player, null);
+  }
+
   public Subscription(
       String from, List<Integer> shards, @Nullable String match, boolean follow, Stripe stripe) {
     this(from, shards, match, follow, stripe, null);
@@ -38,27 +51,31 @@ public record Subscription(
   }
 
   public Subscription withFrom(String newFrom) {
-    return new Subscription(newFrom, shards, match, follow, stripe, player);
+    return new Subscription(newFrom, shards, match, follow, stripe, player, toMs);
   }
 
   public Subscription withShards(List<Integer> newShards) {
-    return new Subscription(from, List.copyOf(newShards), match, follow, stripe, player);
+    return new Subscription(from, List.copyOf(newShards), match, follow, stripe, player, toMs);
   }
 
   public Subscription withMatch(@Nullable String newMatch) {
-    return new Subscription(from, shards, newMatch, follow, stripe, player);
+    return new Subscription(from, shards, newMatch, follow, stripe, player, toMs);
   }
 
   public Subscription withFollow(boolean newFollow) {
-    return new Subscription(from, shards, match, newFollow, stripe, player);
+    return new Subscription(from, shards, match, newFollow, stripe, player, toMs);
   }
 
   public Subscription withStripe(Stripe newStripe) {
-    return new Subscription(from, shards, match, follow, newStripe, player);
+    return new Subscription(from, shards, match, follow, newStripe, player, toMs);
   }
 
   public Subscription withPlayer(@Nullable String newPlayer) {
-    return new Subscription(from, shards, match, follow, stripe, newPlayer);
+    return new Subscription(from, shards, match, follow, stripe, newPlayer, toMs);
+  }
+
+  public Subscription withToMs(@Nullable Long newToMs) {
+    return new Subscription(from, shards, match, follow, stripe, player, newToMs);
   }
 
   boolean hasKeyFilter() {
@@ -86,6 +103,9 @@ public record Subscription(
     }
     if (player != null) {
       target.append("&player=").append(Request.encodeComponent(player));
+    }
+    if (toMs != null) {
+      target.append("&to_ms=").append(toMs);
     }
     if (stripe.count() > 1) {
       target.append("&stripe=").append(stripe.index()).append('/').append(stripe.count());

@@ -39,10 +39,14 @@ public final class IngestCommand implements Callable<Integer> {
   /** A rate of 0 means as fast as the producers can. */
   enum Row {
     JSON(64, 600_000),
+    PLAIN(64, 600_000),
+    KEYED(64, 600_000),
     BINARY(64, 600_000),
     TAGGED_JSON(64, 600_000),
     TAGGED_BINARY(64, 600_000),
     SMALL_JSON(2000, 200_000),
+    SMALL_PLAIN(2000, 200_000),
+    SMALL_KEYED(2000, 200_000),
     SMALL_BINARY(2000, 200_000),
     PRODUCER(1, 0),
     PRODUCE(1, 0),
@@ -110,7 +114,7 @@ public final class IngestCommand implements Callable<Integer> {
     long previousTaggedCount = countTaggedMessages(client);
     long startNs = System.nanoTime();
     long endNs = startNs + duration.toNanos();
-    boolean isSmall = row == Row.SMALL_JSON || row == Row.SMALL_BINARY;
+    boolean isSmall = row.name().startsWith("SMALL_");
     IngestLoad.Schedule schedule =
         new IngestLoad.Schedule(
             isSmall ? 1 : 2000, isSmall ? 20 : 2000, row.rate / row.producerCount, endNs);
@@ -118,6 +122,8 @@ public final class IngestCommand implements Callable<Integer> {
         () ->
             switch (row) {
               case JSON, TAGGED_JSON, SMALL_JSON -> load.sendJson(client, schedule);
+              case PLAIN, SMALL_PLAIN -> load.postJson(client, schedule, /* hasKey= */ false);
+              case KEYED, SMALL_KEYED -> load.postJson(client, schedule, /* hasKey= */ true);
               case BINARY, TAGGED_BINARY, SMALL_BINARY -> load.sendBinary(client, schedule);
               case PRODUCER, DISTANT_PRODUCER -> load.sendMessages(client, endNs);
               case PRODUCE -> load.sendLines(client, endNs);

@@ -5,6 +5,7 @@ import dev.headstart.client.BatchSender;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.Message;
 import dev.headstart.client.MessageBatch;
+import dev.headstart.client.PostResult;
 import dev.headstart.client.Producer;
 import dev.headstart.client.RequestRejectedException;
 import dev.headstart.client.Role;
@@ -61,24 +62,43 @@ final class IngestLoad {
   long sendJson(HeadstartClient client, Schedule schedule)
       throws IOException, InterruptedException {
     String prefix = "/v1/producers/" + UUID.randomUUID() + "/batches/";
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    return runSchedule(
+        schedule,
+        (sequence, firstIndex, count) ->
+            sendUntilSaved(client, "PUT", prefix + sequence, joinLines(firstIndex, count)));
+  }
+
+  /** Sends the same bodies to {@code POST /v1/messages}. */
+  long postJson(HeadstartClient client, Schedule schedule, boolean hasKey)
+      throws IOException, InterruptedException {
+    String prefix = UUID.randomUUID() + "-";
     return runSchedule(
         schedule,
         (sequence, firstIndex, count) -> {
-          body.reset();
-          for (byte[] line : lines.subList(firstIndex, firstIndex + count)) {
-            body.writeBytes(line);
-            body.write('\n');
+          byte[] body = joinLines(firstIndex, count);
+          if (hasKey) {
+            client.postJson(body, prefix + sequence, PostResult.InvalidPolicy.FAIL);
+          } else {
+            sendUntilSaved(client, "POST", "/v1/messages", body);
           }
-          putUntilSaved(client, prefix + sequence, body.toByteArray());
         });
   }
 
-  private static void putUntilSaved(HeadstartClient client, String target, byte[] body)
+  private byte[] joinLines(int firstIndex, int count) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    for (byte[] line : lines.subList(firstIndex, firstIndex + count)) {
+      body.writeBytes(line);
+      body.write('\n');
+    }
+    return body.toByteArray();
+  }
+
+  private static void sendUntilSaved(
+      HeadstartClient client, String method, String target, byte[] body)
       throws IOException, InterruptedException {
     while (true) {
       try {
-        client.requestJson(Role.PRODUCE, "PUT", target, body, ATTEMPT_TIMEOUT);
+        client.requestJson(Role.PRODUCE, method, target, body, ATTEMPT_TIMEOUT);
         return;
       } catch (RequestRejectedException e) {
         if (e.getStatus() != 429) {

@@ -77,7 +77,12 @@ final class BatchWriter {
     CompletableFuture<Receipt> save =
         admitAndSave(attempt, batch, gate.isLargeBatch(batch), isReported);
     if (RequestIds.isKey(id)) {
-      save = save.exceptionallyCompose(failure -> refuseIfTableIsFull(attempt, batch, failure));
+      save =
+          save.exceptionallyCompose(
+              failure -> {
+                recentBatches.recordAttempt(attempt.id(), startNs);
+                return refuseIfTableIsFull(attempt, batch, failure);
+              });
     }
     return save.thenAccept(receipt -> recordWait(attempt, receipt, startNs));
   }
@@ -127,7 +132,11 @@ final class BatchWriter {
   private CompletableFuture<Receipt> admitAndSave(
       BatchAttempt attempt, ParsedBatch batch, boolean isLarge, boolean isReported) {
     BatchId id = attempt.id();
-    boolean isFirstAttempt = recentBatches.recordAttempt(id);
+    // Few keys are repeated, so only a failed attempt of one is recorded.
+    boolean isFirstAttempt =
+        RequestIds.isRequest(id.producer())
+            ? !recentBatches.hasAttempt(id)
+            : recentBatches.recordAttempt(id);
     if (batch.getMessageCount() == 0 || isRegisteredLocally(id)) {
       return appender.registerAndAppend(attempt, batch, compressBlocks(attempt, batch), isLarge);
     }

@@ -48,7 +48,7 @@ public final class IngressRoutes implements RouteHandler {
         "POST",
         "/v1/messages?invalid&age_ms&refused_ms&timeline",
         AccessRole.PRODUCE,
-        new TimelineGuard(shards, new PlainRoute(limits, shards, intake)));
+        new TimelineGuard(shards, new PlainRoute(limits, shards, intake, meters)));
     router.addTenantRoute(
         "POST", "/v1/demand?count&repeated", AccessRole.PRODUCE, new DemandRoute(limits, gate));
   }

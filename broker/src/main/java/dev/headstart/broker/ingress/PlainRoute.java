@@ -9,6 +9,8 @@ import dev.headstart.broker.shard.RequestIds;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.version.VersionedFeature;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,8 +28,10 @@ final class PlainRoute implements RouteHandler {
   private final int shardCount;
   private final BatchIntake intake;
   private final RequestSlots slots;
+  private final Counter skippedMessages;
 
-  PlainRoute(LimitsConfig limits, ShardService shards, BatchIntake intake) {
+  PlainRoute(LimitsConfig limits, ShardService shards, BatchIntake intake, MeterRegistry meters) {
+    skippedMessages = meters.counter("headstart.ingress.skipped.messages");
     this.limits = limits;
     this.shards = shards;
     shardCount = shards.getShardCount();
@@ -46,9 +50,17 @@ final class PlainRoute implements RouteHandler {
             .orElseGet(() -> parseJsonBody(request, skipsInvalidLines, rejected));
     Function<BatchId, CompletableFuture<ApiResponse>> acceptor =
         id -> intake.acceptBatch(request, id, batch, skipsInvalidLines ? rejected : null);
-    return keyId.isPresent()
-        ? acceptor.apply(new BatchId(keyId.get(), 0, hashContent(batch, rejected)))
-        : callWithSlot(batch.selectShard(), acceptor);
+    CompletableFuture<ApiResponse> response =
+        keyId.isPresent()
+            ? acceptor.apply(new BatchId(keyId.get(), 0, hashContent(batch, rejected)))
+            : callWithSlot(batch.selectShard(), acceptor);
+    return rejected.isEmpty()
+        ? response
+        : response.thenApply(
+            answer -> {
+              skippedMessages.increment(rejected.size());
+              return answer;
+            });
   }
 
   @Override

@@ -27,13 +27,19 @@ final class RecentBatches {
 
   /** Records an attempt, and returns false if it repeats the previous one of its id. */
   boolean recordAttempt(BatchId batch) {
-    if (RequestIds.isSlot(batch.producer())) {
-      return true;
-    } else if (findAttempt(batch) != null) {
-      return false;
+    return recordAttempt(batch, System.nanoTime());
+  }
+
+  boolean recordAttempt(BatchId batch, long arrivalNs) {
+    boolean isFirst = !hasAttempt(batch);
+    if (isFirst && !RequestIds.isSlot(batch.producer())) {
+      attempts.set(getIndex(batch.producer()), new FirstAttempt(batch, arrivalNs));
     }
-    attempts.set(getIndex(batch.producer()), new FirstAttempt(batch, System.nanoTime()));
-    return true;
+    return isFirst;
+  }
+
+  boolean hasAttempt(BatchId batch) {
+    return findAttempt(batch) != null;
   }
 
   /** Returns the {@link System#nanoTime} of the batch's first attempt, or now if it is unknown. */

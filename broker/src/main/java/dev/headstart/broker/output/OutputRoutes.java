@@ -35,7 +35,7 @@ public final class OutputRoutes {
     OutputRoutes routes = new OutputRoutes(shards, limits.maxConsumers());
     router.addTenantRoute(
         "GET",
-        "/v1/scores?from&match&player&shard&stripe&stripe_size&follow&positions",
+        "/v1/scores?from&to_ms&match&player&shard&stripe&stripe_size&follow&positions",
         AccessRole.CONSUME,
         routes::getScores);
     Gauge.builder("headstart.output.consumers", routes.consumerPermits::getUsedCount)
@@ -73,7 +73,7 @@ public final class OutputRoutes {
   private CompletableFuture<ApiResponse> getScores(ApiRequest request) {
     ScoresQuery query = parseQuery(request);
     StreamFormat format = StreamFormat.negotiateFormat(request, query.filter());
-    if (!query.follow() && EndEvent.isReceived(request)) {
+    if (query.isBounded() && EndEvent.isReceived(request)) {
       return CompletableFuture.completedFuture(EndEvent.createStopResponse());
     }
     return StreamStart.resolveStart(shards, query)
@@ -95,7 +95,7 @@ public final class OutputRoutes {
     if (query.filter().scope() != null) {
       response = response.withHeader("Headstart-Filtered", "true");
     }
-    if (!query.follow()) {
+    if (start.hasKnownEnd()) {
       response = response.withHeader("Headstart-End-Offsets", start.endOffsets().toString());
     }
     return format.coding() == ContentCoding.IDENTITY

@@ -3,6 +3,7 @@ package dev.headstart.broker.output;
 import dev.headstart.broker.http.BodySink;
 import dev.headstart.broker.http.BodyStream;
 import dev.headstart.broker.shard.ReadRequest;
+import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.Failures;
 import dev.headstart.core.record.MissingRange;
 import dev.headstart.core.record.OffsetStripe;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -54,6 +56,7 @@ final class ScoreStream implements BodyStream {
   private final StreamResources resources;
   private final OffsetList nextOffsets;
   private final OffsetList endOffsets;
+  private final OptionalLong toMs;
   private final RecordFilter filter;
   private final boolean writesPositions;
   private final StreamFormat format;
@@ -87,6 +90,7 @@ final class ScoreStream implements BodyStream {
     this.resources = resources;
     this.nextOffsets = start.startOffsets();
     this.endOffsets = start.endOffsets();
+    this.toMs = query.toMs();
     this.filter = query.filter();
     this.writesPositions = query.positions() || format.isEventStream();
     this.format = format;
@@ -148,6 +152,7 @@ final class ScoreStream implements BodyStream {
     long readOffset = gaps.findReadOffset(shard, offset, endOffsets.getOffset(shard));
     int readBytes = budget.reserveRead(preferLarge || seeksStripe());
     scheduleStallCheck(sink);
+    boolean seeksEnd = toMs.isPresent() && endOffsets.getOffset(shard) == StreamStart.OPEN_END;
     var unused =
         readRecords(
                 shard,
@@ -156,6 +161,10 @@ final class ScoreStream implements BodyStream {
                     readBytes,
                     MAX_READ_WAIT.toMillis(),
                     seeksStripe() ? filter.stripe() : OffsetStripe.WHOLE_SHARD))
+            .thenCompose(
+                seeksEnd
+                    ? records -> findEndOffset(shard, records)
+                    : CompletableFuture::completedFuture)
             .whenCompleteAsync(
                 (records, failure) -> {
                   readStartNsByShard.remove(shard);
@@ -171,6 +180,30 @@ final class ScoreStream implements BodyStream {
                   }
                 },
                 executor);
+  }
+
+  /**
+   * Sets the shard's end before {@code records} are written, if they may have reached {@code
+   * to_ms}.
+   */
+  private CompletableFuture<ScoredRecords> findEndOffset(int shard, ScoredRecords records) {
+    if (!records.isEmpty() && records.getLastReceivedMs() < toMs.getAsLong()) {
+      return CompletableFuture.completedFuture(records);
+    }
+    return resources
+        .shards()
+        .findOffset(shard, toMs.getAsLong())
+        .thenApplyAsync(
+            lookup -> {
+              if (lookup.isFinal()) {
+                endOffsets.setOffset(shard, lookup.offset());
+              } else if (!records.isEmpty()) {
+                throw new ShardUnavailableException(
+                    "shard " + shard + " has lost records beyond to_ms");
+              }
+              return records;
+            },
+            executor);
   }
 
   /** {@link #writeScannedRecords} skips the chunks that this does not fetch. */

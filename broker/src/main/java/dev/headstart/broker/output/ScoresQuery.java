@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  * @param shards the requested shards, ascending
  * @param startsAtEnd whether {@code from} is {@code latest}
  * @param fromMs the time in {@code from}
+ * @param toMs the response has only the records that were received before this time
  * @param listedOffsets the entries of {@code from}; none for its other forms
  * @param positions whether a JSON Lines response also says how far it has read past filtered
  *     records
@@ -25,6 +26,7 @@ record ScoresQuery(
     List<Integer> shards,
     boolean startsAtEnd,
     OptionalLong fromMs,
+    OptionalLong toMs,
     OffsetList listedOffsets,
     RecordFilter filter,
     boolean follow,
@@ -52,6 +54,7 @@ record ScoresQuery(
         shards,
         startsAtEnd,
         fromMs,
+        parseEndTime(request, fromMs),
         listedOffsets,
         filter,
         request.getFlag("follow", true),
@@ -60,6 +63,25 @@ record ScoresQuery(
             "positions",
             filter.scope() != null && request.isAccepted("Accept", BlockFrameEncoder.MEDIA_TYPE)),
         GapPolicy.selectPolicy(request, filter));
+  }
+
+  private static OptionalLong parseEndTime(ApiRequest request, OptionalLong fromMs) {
+    String text = request.getQueryParameter("to_ms").orElse(null);
+    if (text == null) {
+      return OptionalLong.empty();
+    }
+    long toMs = ApiRequest.parseWholeNumber("to_ms", text);
+    if (toMs < fromMs.orElse(0)) {
+      throw new ApiException(
+          400,
+          "to_ms (%d) is before from (%d); both are Unix milliseconds"
+              .formatted(toMs, fromMs.getAsLong()));
+    }
+    return OptionalLong.of(toMs);
+  }
+
+  boolean isBounded() {
+    return !follow || toMs.isPresent();
   }
 
   private static List<Integer> parseShards(Optional<String> parameter, int shardCount) {

@@ -11,22 +11,42 @@ import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.TimeLookup;
 import dev.headstart.core.record.MissingRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
  * Where a scores response starts and ends in each shard.
  *
+ * @param endOffsets has {@link #OPEN_END} for a shard whose end is not known yet
  * @param missingRanges what retention or a loss has removed of the requested records
  */
 record StreamStart(
     OffsetList startOffsets, OffsetList endOffsets, List<MissingRange> missingRanges) {
-  /** One shard's answers. {@code lookup} is present if {@code from} is a time. */
+  static final long OPEN_END = Long.MAX_VALUE;
+
+  /**
+   * One shard's answers. {@code lookup} is for a time in {@code from}, and {@code endLookup} for
+   * {@code to_ms}.
+   */
   private record ShardStart(
-      int shard, ScoresQuery query, PositionCheck check, Optional<TimeLookup> lookup) {
+      int shard,
+      ScoresQuery query,
+      PositionCheck check,
+      Optional<TimeLookup> lookup,
+      Optional<TimeLookup> endLookup) {
+    long getEndOffset() {
+      // An offset that is not final is the end of the scored records at the time of the lookup.
+      return endLookup
+          .filter(found -> found.isFinal() || !query.follow())
+          .map(TimeLookup::offset)
+          .orElse(query.follow() ? OPEN_END : check.available().end());
+    }
+
     boolean isListed() {
       return query.listedOffsets().hasShard(shard);
     }
@@ -62,16 +82,17 @@ record StreamStart(
 
     void addMissingRanges(List<MissingRange> ranges) {
       long fromMs = query.fromMs().orElse(0);
+      long toMs = query.toMs().orElse(Long.MAX_VALUE);
       lookup
-          .filter(found -> fromMs < found.expiredEndMs())
+          .map(found -> Math.min(found.expiredEndMs(), toMs))
+          .filter(endMs -> fromMs < endMs)
           .ifPresent(
-              found ->
-                  ranges.add(
-                      new MissingRange(fromMs, found.expiredEndMs(), MissingRange.Reason.EXPIRED)));
+              endMs -> ranges.add(new MissingRange(fromMs, endMs, MissingRange.Reason.EXPIRED)));
       for (LossGap gap : check.gaps()) {
-        if (isListed()
-            ? gap.endOffset() > getListedOffset()
-            : !query.startsAtEnd() && gap.toMs() > fromMs) {
+        if (gap.fromMs() < toMs
+            && (isListed()
+                ? gap.endOffset() > getListedOffset()
+                : !query.startsAtEnd() && gap.toMs() > fromMs)) {
           ranges.add(gap.toMissingRange());
         }
       }
@@ -94,15 +115,26 @@ record StreamStart(
 
   private static CompletableFuture<ShardStart> askShard(
       ShardService shards, ScoresQuery query, int shard) {
-    CompletableFuture<Optional<TimeLookup>> lookup =
-        query.fromMs().isEmpty()
-            ? completedFuture(Optional.empty())
-            : shards.findOffset(shard, query.fromMs().getAsLong()).thenApply(Optional::of);
-    return lookup.thenCompose(
-        found ->
-            shards
-                .checkPosition(shard, query.listedOffsets().getPosition(shard))
-                .thenApply(check -> new ShardStart(shard, query, check, found)));
+    return findOffset(shards, shard, query.fromMs())
+        .thenCombine(findOffset(shards, shard, query.toMs()), List::of)
+        .thenCompose(
+            found ->
+                shards
+                    .checkPosition(shard, query.listedOffsets().getPosition(shard))
+                    .thenApply(
+                        check -> new ShardStart(shard, query, check, found.get(0), found.get(1))));
+  }
+
+  private static CompletableFuture<Optional<TimeLookup>> findOffset(
+      ShardService shards, int shard, OptionalLong timeMs) {
+    return timeMs.isEmpty()
+        ? completedFuture(Optional.empty())
+        : shards.findOffset(shard, timeMs.getAsLong()).thenApply(Optional::of);
+  }
+
+  boolean hasKnownEnd() {
+    return Arrays.stream(endOffsets.getShards())
+        .allMatch(shard -> endOffsets.getOffset(shard) != OPEN_END);
   }
 
   private static StreamStart combineStarts(List<ShardStart> starts, int shardCount) {
@@ -112,8 +144,7 @@ record StreamStart(
     for (ShardStart start : starts) {
       startOffsets.setOffset(start.shard(), start.getStartOffset());
       startOffsets.raiseTime(start.shard(), start.check().timeMs());
-      endOffsets.setOffset(
-          start.shard(), start.query().follow() ? Long.MAX_VALUE : start.check().available().end());
+      endOffsets.setOffset(start.shard(), start.getEndOffset());
       start.addMissingRanges(missingRanges);
     }
     requireValidOffsets(starts, startOffsets, shardCount);

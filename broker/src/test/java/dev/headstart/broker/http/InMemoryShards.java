@@ -245,7 +245,8 @@ public final class InMemoryShards implements ShardService {
 
   @Override
   public CompletableFuture<TimeLookup> findOffset(int shard, long timeMs) {
-    return getOffsets(shard).thenApply(range -> new TimeLookup(range.earliest(), expiredEndMs));
+    return getOffsets(shard)
+        .thenApply(range -> new TimeLookup(range.earliest(), expiredEndMs, true));
   }
 
   @Override

@@ -48,6 +48,7 @@ class ScoreStreamTest {
             List.of(0),
             /* startsAtEnd= */ false,
             OptionalLong.empty(),
+            OptionalLong.empty(),
             new OffsetList(1),
             new RecordFilter(
                 Utf8Slice.of(match), Utf8Slice.of(null), OffsetStripe.WHOLE_SHARD, null),

@@ -60,6 +60,28 @@ class PythonExamplesTest {
   }
 
   @Test
+  void aRepeatedPostAddsNothing() throws Exception {
+    try (TestCluster cluster = TestCluster.start("python-post", TestCluster.createPacedConfig())) {
+      for (int brokerId = 0; brokerId < 2; brokerId++) {
+        try (CommandProcess post =
+            startScript("post.py", cluster.getUrl(brokerId), "--key=k", "--skip-invalid")) {
+          try (OutputStream input = post.process().getOutputStream()) {
+            input.write("[{\"match\":\"m1\",\"text\":\"goal\"},{}]".getBytes(UTF_8));
+          }
+          assertThat(post.waitForExit()).isZero();
+          assertThat(post.readOutput()).contains("Skipped line 2: ", "Saved 1 messages.");
+        }
+      }
+      try (CommandProcess consumer =
+          startScript(
+              "consumer.py", cluster.getUrl(0), "--to-ms=" + (System.currentTimeMillis() + 100))) {
+        assertThat(consumer.waitForExit()).isZero();
+        assertThat(consumer.readOutput()).hasLineCount(1);
+      }
+    }
+  }
+
+  @Test
   void theConsumerIgnoresTruncatedHeadersAndReportsReusedOffsets() throws Exception {
     String headers = "HTTP/1.1 200 OK\r\nConnection: close\r\nHeadstart-Resume-From: ";
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());

@@ -166,6 +166,30 @@ class TenantIsolationTest {
   }
 
   @Test
+  void eachTenantHasItsOwnIdempotencyKeys() throws Exception {
+    // Bodies without a valid message differ in their bytes, and change no other test's records.
+    assertThat(postWithKey("produce-sky", "[]")).isEqualTo(200);
+    assertThat(postWithKey("produce-rival", "[ ]")).isEqualTo(200);
+    assertThat(postWithKey("produce-default", "")).isEqualTo(200);
+
+    assertThat(postWithKey("admin-sky", "[ ]")).isEqualTo(409);
+    assertThat(postWithKey("admin", "[]")).isEqualTo(409);
+  }
+
+  private static int postWithKey(String tokenName, String body) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                createRequest(0, tokenName, "POST", "/v1/messages", body), (name, value) -> true)
+            .header("Idempotency-Key", "shared")
+            .build();
+    return TestCluster.waitForValue(
+        "a final answer",
+        () ->
+            Optional.of(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+                .filter(status -> status != 503));
+  }
+
+  @Test
   void aTenantsStatusHasNoFigureOfTheCluster() throws Exception {
     ClusterStatus status =
         Json.decode(

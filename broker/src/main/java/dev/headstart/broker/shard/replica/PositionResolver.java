@@ -58,7 +58,11 @@ final class PositionResolver {
 
   TimeLookup findOffset(long timeMs) throws IOException {
     SegmentLog log = state.getMessageLog();
-    long index = searchOffset(log, state.getOffsets(), timeMs);
+    // This is read first, so that the search covers every entry with an earlier time.
+    boolean hasPassed = state.getTimeMs() >= timeMs;
+    long index =
+        searchOffset(
+            log, new OffsetRange(state.getOffsets().earliest(), state.getAdmittedCount()), timeMs);
     // These are read last, because the search skips what expires meanwhile.
     OffsetRange range = state.getOffsets();
     long expiredEndMs = state.getExpiredEndMs();
@@ -68,7 +72,9 @@ final class PositionResolver {
       }
     }
     return new TimeLookup(
-        state.getTimeline().toOffset(Math.max(index, range.earliest())), expiredEndMs);
+        state.getTimeline().toOffset(Math.max(Math.min(index, range.end()), range.earliest())),
+        expiredEndMs,
+        hasPassed && index <= range.end());
   }
 
   private PositionCheck createCheck(boolean isLost, long resumeIndex) {

@@ -149,7 +149,7 @@ public final class ProducerActivity {
    * Records the silences that have begun, and forgets producers after {@code retentionMs} at most.
    */
   synchronized void advanceTime(long nowMs, long retentionMs, long idempotencyWindowMs) {
-    requests.expireRefusals(nowMs - idempotencyWindowMs);
+    requests.expireRefusals(nowMs - (idempotencyWindowMs > 0 ? idempotencyWindowMs : retentionMs));
     for (Iterator<Map.Entry<String, Row>> rows = activeRows.entrySet().iterator();
         rows.hasNext(); ) {
       Map.Entry<String, Row> entry = rows.next();

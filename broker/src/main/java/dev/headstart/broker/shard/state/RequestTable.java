@@ -147,7 +147,9 @@ public final class RequestTable {
         .map(ProducerTable.Row::batch)
         .filter(
             use ->
-                use.bodyHash() == request.bodyHash() && use.sequence() > receipt.evictedThroughMs())
+                use.bodyHash() == request.bodyHash()
+                    && use.sequence() > receipt.evictedThroughMs()
+                    && use.sequence() <= receipt.timeMs())
         .orElseGet(() -> new BatchId(request.producer(), receipt.timeMs(), request.bodyHash()));
   }
 

@@ -292,12 +292,12 @@ class RestoredPositionTest {
     long startMs = shard.getTimeMs();
     shard.saveMessages(10);
     long scoredMs = shard.getTimeMs();
-    assertThat(resolver.findOffset(startMs)).isEqualTo(new TimeLookup(0, 0));
+    assertThat(resolver.findOffset(startMs)).isEqualTo(new TimeLookup(0, 0, true));
 
     shard.applyEntry(2 * RestorableShard.RETENTION_MS);
     shard.saveMessages(10);
 
-    assertThat(resolver.findOffset(startMs)).isEqualTo(new TimeLookup(10, scoredMs + 1));
+    assertThat(resolver.findOffset(startMs)).isEqualTo(new TimeLookup(10, scoredMs + 1, true));
     shard.restoreCheckpoint();
     assertThat(shard.getState().getExpiredEndMs()).isEqualTo(scoredMs + 1);
   }
