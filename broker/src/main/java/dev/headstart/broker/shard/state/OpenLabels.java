@@ -20,6 +20,13 @@ final class OpenLabels {
   /** Bounds the rows of {@link TagValueTable.Verdict#UNDECIDED} values in one second. */
   static final int MAX_UNDECIDED_BYTES = 8 << 20;
 
+  /**
+   * Beyond this size of a second's rows, only a match with less than {@link #RESERVED_MATCH_BYTES}
+   * gets new ones.
+   */
+  static final int MAX_ROW_BYTES = 32 << 20;
+
+  private static final int RESERVED_MATCH_BYTES = 2 << 10;
   private static final int ROW_OVERHEAD_BYTES = 64;
   private static final int NO_ID = ByteStringTable.NO_ID;
   private static final int UNCOUNTED_ID = -2;
@@ -32,6 +39,10 @@ final class OpenLabels {
     /** Whether a message had a tag, counted or not. */
     boolean hasTags;
 
+    /** Whether a label got no row because of {@link #MAX_ROW_BYTES}. */
+    boolean isTruncated;
+
+    int rowBytes;
     int firstRow = LabelRows.NO_ROW;
     int lastRow = LabelRows.NO_ROW;
     int rowCount;
@@ -56,6 +67,7 @@ final class OpenLabels {
   private @Nullable MatchRows[] rowsByMatchId = {};
   private byte[] labelBuffer = new byte[64];
   private int undecidedBytes;
+  private long rowBytes;
 
   /** The latest chunk, and by the index of its labels their ids, or {@link #NO_ID} before a row. */
   private ChunkLabels chunk = ChunkLabels.NONE;
@@ -119,7 +131,9 @@ final class OpenLabels {
       return SeriesSection.NO_LABELS;
     }
     BinaryWriter writer = new BinaryWriter(16 + 32 * match.rowCount);
-    writer.writeByte(match.hasTags ? 1 : 0);
+    writer.writeByte(
+        (match.hasTags ? SeriesSection.HAS_TAGS : 0)
+            | (match.isTruncated ? SeriesSection.IS_TRUNCATED : 0));
     writer.writeVarint(match.rowCount);
     for (int row = match.firstRow; row != LabelRows.NO_ROW; row = rows.getNextRow(row)) {
       int start = labels.getStart(rows.getLabelId(row));
@@ -133,8 +147,9 @@ final class OpenLabels {
   }
 
   void restoreRows(int matchId, SeriesSection.Content stored) {
-    if (stored.hasTags()) {
-      openMatch(matchId).hasTags = true;
+    if (stored.hasTags() || stored.isTruncated()) {
+      openMatch(matchId).hasTags = stored.hasTags();
+      openMatch(matchId).isTruncated = stored.isTruncated();
     }
     for (SeriesSection.LabelRow row : stored.labelRows()) {
       rows.setTotals(
@@ -243,6 +258,10 @@ final class OpenLabels {
     int tagIndex = readChunkLabel(labelIndex);
     MatchRows match = openMatch(matchId);
     match.hasTags |= tagIndex != SeriesHeader.LANGUAGE_INDEX;
+    match.isTruncated |= rowBytes >= MAX_ROW_BYTES && match.rowBytes >= RESERVED_MATCH_BYTES;
+    if (match.isTruncated) {
+      return openRow(matchId, otherIds[tagIndex]);
+    }
     if (match.values == null) {
       match.values = valueTable.openMatch(dictionary.getMatch(matchId).name(), second);
     }
@@ -267,6 +286,9 @@ final class OpenLabels {
       row = rows.addRow(matchId, labelId, match.lastRow);
       match.firstRow = match.rowCount++ == 0 ? row : match.firstRow;
       match.lastRow = row;
+      int byteCount = ROW_OVERHEAD_BYTES + labels.getEnd(labelId) - labels.getStart(labelId);
+      match.rowBytes += byteCount;
+      rowBytes += byteCount;
     }
     return row;
   }

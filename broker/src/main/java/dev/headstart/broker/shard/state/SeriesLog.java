@@ -291,10 +291,11 @@ public final class SeriesLog {
   private static void selectTagRows(
       SeriesSection section, String tag, @Nullable String value, List<SeriesPage.Row> selected) {
     SeriesSection.Content content = section.readContent();
-    int tagIndex = section.header().tags().indexOf(tag);
-    if (tagIndex < 0 && section.mayHaveUncountedTags(content)) {
+    if (section.findCountedTags(content).filter(counted -> !counted.contains(tag)).isPresent()) {
       selected.add(SeriesPage.Row.ofUncounted(section.second()));
+      return;
     }
+    int tagIndex = section.header().tags().indexOf(tag);
     for (SeriesSection.LabelRow row : section.listLabelRows(content)) {
       if (row.tagIndex() == tagIndex
           && (value == null || value.equals(TagValues.OTHER) || value.equals(row.value()))) {

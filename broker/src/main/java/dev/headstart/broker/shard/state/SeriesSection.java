@@ -6,9 +6,11 @@ import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesTotals;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.config.SeriesConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +21,17 @@ import org.jspecify.annotations.Nullable;
  * <p>Releases before 0.5 wrote a list of sections with fixed-width numbers, and their entries still
  * do. The compact encoding starts with {@link #COMPACT_MARKER}, which no list does. Its row is the
  * player as in a message, a byte of flags, a varint for each count that is not 0, and the sum. A
- * {@link SeriesHeader} precedes the sections. A match with labels ends with whether it had tags,
- * and its label rows, each of which has the index of its tag and its value in place of the player.
+ * {@link SeriesHeader} precedes the sections. A match with labels ends with a byte of flags, and
+ * its label rows, each of which has the index of its tag and its value in place of the player.
  */
 @SuppressWarnings("ArrayRecordComponent") // Sections are never compared.
 record SeriesSection(
     long second, String match, boolean isCompact, SeriesHeader header, byte[] content) {
   static final byte[] NO_LABELS = {};
+
+  // The flags before a match's label rows.
+  static final int HAS_TAGS = 1;
+  static final int IS_TRUNCATED = 2;
 
   private static final int COMPACT_MARKER = 0xFF;
 
@@ -36,8 +42,17 @@ record SeriesSection(
   /** The totals of one value of the tag with {@code tagIndex} in the header. */
   record LabelRow(int tagIndex, String value, SeriesTotals totals) {}
 
-  /** The decoded rows. {@code hasTags} tells whether a message had a tag, counted or not. */
-  record Content(List<SeriesPage.Row> keyRows, boolean hasTags, List<LabelRow> labelRows) {
+  /**
+   * The decoded rows.
+   *
+   * @param hasTags whether a message had a tag, counted or not
+   * @param isTruncated whether the rows of the tags and of the language lack messages
+   */
+  record Content(
+      List<SeriesPage.Row> keyRows,
+      boolean hasTags,
+      boolean isTruncated,
+      List<LabelRow> labelRows) {
     SeriesTotals sumKeyRows() {
       SeriesTotals totals = new SeriesTotals();
       keyRows.forEach(row -> totals.addTotals(row.totals()));
@@ -85,9 +100,9 @@ record SeriesSection(
     BinaryReader reader = new BinaryReader(content);
     List<SeriesPage.Row> keyRows = readKeyRows(reader);
     if (reader.getRemainingBytes() == 0) {
-      return new Content(keyRows, /* hasTags= */ false, List.of());
+      return new Content(keyRows, /* hasTags= */ false, /* isTruncated= */ false, List.of());
     }
-    boolean hasTags = reader.readByte() != 0;
+    int flags = reader.readByte();
     List<LabelRow> labelRows = new ArrayList<>();
     for (int count = reader.readVarint(Integer.MAX_VALUE); count > 0; count--) {
       labelRows.add(
@@ -96,12 +111,17 @@ record SeriesSection(
               SeriesHeader.readText(reader),
               readCompactTotals(reader)));
     }
-    return new Content(keyRows, hasTags, labelRows);
+    return new Content(keyRows, (flags & HAS_TAGS) != 0, (flags & IS_TRUNCATED) != 0, labelRows);
   }
 
-  /** Returns whether a tag that the header lacks may have had messages. */
-  boolean mayHaveUncountedTags(Content decoded) {
-    return decoded.hasTags() || header.tags().isEmpty();
+  /** Returns the only tags whose rows are complete, or nothing if those of any tag are. */
+  Optional<List<String>> findCountedTags(Content decoded) {
+    if (decoded.isTruncated()) {
+      return Optional.of(List.of(SeriesConfig.MODEL_TAG));
+    }
+    return decoded.hasTags() || header.tags().isEmpty()
+        ? Optional.of(header.tags())
+        : Optional.empty();
   }
 
   /**

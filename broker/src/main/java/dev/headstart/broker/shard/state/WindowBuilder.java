@@ -32,10 +32,14 @@ final class WindowBuilder {
           row.value(),
           row.totals());
     }
-    if (section.mayHaveUncountedTags(content)) {
-      countedTags =
-          countedTags == null ? tags : countedTags.stream().filter(tags::contains).toList();
-    }
+    section
+        .findCountedTags(content)
+        .ifPresent(
+            counted ->
+                countedTags =
+                    countedTags == null
+                        ? counted
+                        : countedTags.stream().filter(counted::contains).toList());
   }
 
   /** {@code valuesByTag} must have been read after the sections. */

@@ -14,6 +14,7 @@ import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.TagValuePage;
 import dev.headstart.broker.shard.TagValues;
 import dev.headstart.broker.shard.WindowQuery;
+import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.Json;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
@@ -196,6 +197,46 @@ class TagSeriesTest {
     assertThat(shards.get(0).getSeries().readPage(createQuery("fan", null, 0)).rows())
         .hasSizeLessThan(100 + OpenLabels.MAX_UNDECIDED_BYTES / 320);
     assertRows("fan");
+  }
+
+  @Example
+  void boundsTheRowsOfASecondAndKeepsThoseOfAnOrdinaryMatch() throws IOException {
+    createShards(1, List.of("fan"));
+    Shard shard = shards.get(0);
+    List<Sent> messages =
+        IntStream.range(0, 4000 * 64)
+            .mapToObj(
+                index ->
+                    new Sent(
+                        "big" + index / 64,
+                        Map.of("fan", "%0256d".formatted(index), "model", "m:1"),
+                        getSecond(),
+                        0))
+            .toList();
+    appendMessages(shard, messages);
+    scoreMessages(shard, Integer.MAX_VALUE);
+    shard.crashing().takeSnapshot();
+    shard.crashing().restart();
+    sendValues(0, List.of("home", "away"));
+    finishSecond();
+
+    assertThat(
+            shard.crashing().getState().getLogs().stream()
+                .mapToLong(SegmentLog::getLengthBytes)
+                .max()
+                .orElseThrow())
+        .isLessThan(OpenLabels.MAX_ROW_BYTES + 4000 * 2048);
+    assertThat(assertRows("fan")).hasSize(2);
+    assertThat(
+            shard.getSeries().readPage(new SeriesQuery("big0", null, false, "fan", null, 0)).rows())
+        .hasSize(64);
+    assertThat(
+            shard
+                .getSeries()
+                .readPage(new SeriesQuery("big3999", null, false, "fan", null, 0))
+                .rows())
+        .singleElement()
+        .matches(SeriesPage.Row::isUncounted);
   }
 
   @Example
