@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A JSON Lines body. {@link JsonLineScanner} reads the usual lines, and {@link MessageReader} a
@@ -56,15 +57,18 @@ final class JsonLinesBody implements MessageSource {
     return body.length;
   }
 
-  /** Returns false for an invalid message, whose error {@link MessageReader} then creates. */
+  /**
+   * Returns false for an invalid message, whose error {@link MessageReader} then creates. {@code
+   * tagChecker} is null for tags that have passed it.
+   */
   private static boolean checkIdentifiers(
-      MessageFields fields, KeyRules keyRules, TagChecker tagChecker, long maxBytes) {
+      MessageFields fields, KeyRules keyRules, @Nullable TagChecker tagChecker, long maxBytes) {
     try {
       keyRules.normalizeAndCheckSize("match", fields.match, maxBytes);
       keyRules.normalizeAndCheckSize("player", fields.player, maxBytes);
       Identifiers.checkSize("id", fields.id, maxBytes);
       Identifiers.checkSize("lang", fields.language, maxBytes);
-      if (fields.tags.isPresent()) {
+      if (tagChecker != null && fields.tags.isPresent()) {
         tagChecker.checkTags(fields.tags);
       }
       return true;
@@ -100,7 +104,8 @@ final class JsonLinesBody implements MessageSource {
           kind != LineKind.END;
           kind = scanner.scanLine(fields)) {
         if (kind == LineKind.MESSAGE
-            && checkIdentifiers(fields, keyRules, tagChecker, maxIdentifierBytes)) {
+            && checkIdentifiers(
+                fields, keyRules, scanner.repeatsTags() ? null : tagChecker, maxIdentifierBytes)) {
           visitor.visitMessage(fields, previousLineCount + scanner.getLineNumber());
         } else if (kind != LineKind.BLANK) {
           lineStart = scanner.getLineStart();

@@ -135,11 +135,27 @@ class JsonLinesBodyTest {
 
   @Property(seed = "1", tries = 20_000)
   void givesTheMessagesAndErrorsOfTheFullParser(@ForAll Random random) throws IOException {
-    byte[] body =
-        Stream.generate(() -> createLine(random) + "\n")
-            .limit(2 + random.nextInt(4))
-            .collect(Collectors.joining())
-            .getBytes(UTF_8);
+    assertParsersAgree(
+        Stream.generate(() -> createLine(random) + "\n").limit(2 + random.nextInt(4)), random);
+  }
+
+  /** The scanner caches tags only after some lines. */
+  @Property(seed = "2", tries = 3000)
+  void givesTheSameForRepeatedTags(@ForAll Random random) throws IOException {
+    String[] objects =
+        Stream.generate(() -> createTags(random).replace("goal", "}"))
+            .limit(3)
+            .toArray(String[]::new);
+    String format = "{\"match\":\"m\",\"tags\":%s,\"text\":\"t\"}\n";
+    assertParsersAgree(
+        Stream.concat(
+            Stream.of("\n".repeat(40)),
+            Stream.generate(() -> format.formatted(select(objects, random))).limit(10)),
+        random);
+  }
+
+  private static void assertParsersAgree(Stream<String> lines, Random random) throws IOException {
+    byte[] body = lines.collect(Collectors.joining()).getBytes(UTF_8);
     if (random.nextInt(3) == 0) {
       body[random.nextInt(body.length)] =
           random.nextBoolean() ? (byte) random.nextInt() : SYNTAX[random.nextInt(SYNTAX.length)];

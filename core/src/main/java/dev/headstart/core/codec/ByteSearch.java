@@ -29,14 +29,18 @@ public final class ByteSearch {
   }
 
   public static int findNewline(byte[] bytes, int start, int end) {
+    return findAscii(bytes, start, end, '\n');
+  }
+
+  public static int findAscii(byte[] bytes, int start, int end, char value) {
     int index = start;
     for (; index <= end - Long.BYTES; index += Long.BYTES) {
-      long matches = markEqualBytes((long) WORDS.get(bytes, index), '\n');
+      long matches = markEqualBytes((long) WORDS.get(bytes, index), value);
       if (matches != 0) {
         return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
       }
     }
-    while (index < end && bytes[index] != '\n') {
+    while (index < end && bytes[index] != value) {
       index++;
     }
     return index;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.headstart.core.codec.ByteSearch;
 import dev.headstart.core.codec.Utf8Sequences;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the usual lines of a JSON Lines batch in one pass, and declines every other line.
@@ -44,6 +45,7 @@ public final class JsonLineScanner {
   private static final int TAGS = 6;
   private static final int UNKNOWN_FIELD = 7;
   private static final int DECLINED = -1;
+  private static final int MIN_LINES_FOR_TAG_CACHE = 32;
   private static final int MAX_DIGITS = 18;
   private static final int MAX_NAME_BYTES = 64;
   private static final byte[] NULL = "null".getBytes(US_ASCII);
@@ -57,6 +59,8 @@ public final class JsonLineScanner {
   private final Utf8Slice tagName = new Utf8Slice();
   private final Utf8Slice tagValue = new Utf8Slice();
   private final TagWriter tags = new TagWriter();
+  private @Nullable JsonTagCache tagCache;
+  private boolean repeatsTags;
   private byte[] unescaped = {};
   private int unescapedLength;
   private int position;
@@ -93,6 +97,11 @@ public final class JsonLineScanner {
   /** Returns the number of the current line, from 1. */
   public int getLineNumber() {
     return lineNumber;
+  }
+
+  /** Returns whether the current message's tags, if it has any, equal those of an earlier line. */
+  public boolean repeatsTags() {
+    return repeatsTags;
   }
 
   public int getLineStart() {
@@ -218,6 +227,22 @@ public final class JsonLineScanner {
     if (skipWhitespace() != '{') {
       return skipBytes(NULL);
     }
+    if (tagCache == null && lineNumber >= MIN_LINES_FOR_TAG_CACHE) {
+      tagCache = new JsonTagCache(body, end);
+    }
+    int cachedEnd = tagCache == null ? -1 : tagCache.findTags(position, target);
+    repeatsTags = cachedEnd >= 0;
+    if (repeatsTags) {
+      position = cachedEnd;
+    } else if (!scanTagObject(target)) {
+      return false;
+    } else if (tagCache != null) {
+      tagCache.addTags(position, target);
+    }
+    return true;
+  }
+
+  private boolean scanTagObject(Utf8Slice target) {
     position++;
     tags.reset();
     int separator = skipWhitespace();
