@@ -11,6 +11,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 
 - [replicated-log](replicated-log.md): Each shard is a Ratis group on the project's own transport. SOFAJRaft and Kafka were the alternatives.
 - [lanes](lanes.md): Payload goes to one Raft group per broker, and the shard orders references, so one key can use every broker.
+- [zones-and-growth](zones-and-growth.md): No zone holds a majority, rented brokers get new lanes and leave in one command, and five voters rejoin after a commit without them.
 - [ratis-races](ratis-races.md): The races in Ratis 3.3.1, the workaround for each, and what to check before an upgrade.
 - [cluster-core](cluster-core.md): One single-threaded coordinator per broker, which the simulation also runs. The entry has the protocol between brokers.
 - [peer-rpc](peer-rpc.md): One RPC layer checks both identities in a handshake. A broker whose loop thread fails refuses leadership.
