@@ -49,6 +49,8 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [ingress-parsing](ingress-parsing.md): Each line is validated and then read by Jackson's byte parser, which leaves unescaped strings in the body. **Partly superseded** by [binary-ingest](binary-ingest.md).
 - [binary-ingest](binary-ingest.md): Clients compress their batches and brokers store those bytes. A one-pass scanner reads usual JSON lines.
 - [combined-requests](combined-requests.md): The small batches of 5 ms share one chunk and one command, which saves all of them or none.
+- [plain-ingest](plain-ingest.md): A request without a producer id uses a reserved id in the existing commands, and only a key's home shard expires it.
+- [export](export.md): An export's first record names the fields that occur only late, because DuckDB samples its columns.
 - [deduplication](deduplication.md): A batch is registered on its producer's home shard, and then appended with a check on each shard. **Partly superseded** by [producers-stay-until-evicted](producers-stay-until-evicted.md) and [one-round-writes](one-round-writes.md).
 - [one-round-writes](one-round-writes.md): One command registers a batch and appends its block on the home shard.
 - [producers-stay-until-evicted](producers-stay-until-evicted.md): A producer's row does not expire. A full table evicts the oldest idle producer.
