@@ -97,7 +97,7 @@ final class DrainMeter {
       progressMs = nowMs;
       measureRate(undrainedCount, isOverloaded, nowMs);
       queue.addLatency(peakLatencyMs, isLimiting, nowMs);
-      target.addLatency(peakLatencyMs, isOverloaded, nowMs);
+      target.addLatency(peakLatencyMs, newCount, isOverloaded, nowMs);
       boolean isFull = isStanding || (isOverloaded && peakLatencyMs > target.getPathLatencyMs());
       if (peakLatencyMs > maxLatencyMs || (isLimiting && hasShortage(nowMs) && isFull)) {
         shortageEndMs = nowMs + SHORTAGE_MEMORY_MS;
@@ -163,9 +163,9 @@ final class DrainMeter {
       return;
     }
     Progress longStart = findStart(Math.max(LONG_PERIOD_MS, peakLatencyMs), nowMs);
-    history.removeIf(progress -> progress.timeMs() < longStart.timeMs());
     long gapMs = findLongestGapMs(isOverloaded ? Long.MIN_VALUE : queueStartMs);
     Progress start = findStart(Math.max(PERIOD_MS, MIN_GAP_COUNT * gapMs), nowMs);
+    history.removeIf(old -> old.timeMs() < Math.min(start.timeMs(), longStart.timeMs()));
     double measuredRate = computeRate(start, nowMs);
     // After refusals, few scores may only mean that little was admitted. The latency then is flat.
     boolean isRising =

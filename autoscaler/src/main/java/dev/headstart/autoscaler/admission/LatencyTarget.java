@@ -26,7 +26,10 @@ final class LatencyTarget {
   /** An overload that only the probes prolong ends between two of them. */
   private static final long PERIOD_MS = 5000;
 
-  private record Sample(long timeMs, long latencyMs) {}
+  /** The latency of a smaller commit is imprecise: its gate may not have announced it yet. */
+  private static final double MIN_SHARE_OF_MEAN_COUNT = 0.2;
+
+  private record Sample(long timeMs, long latencyMs, double messageCount) {}
 
   private final long deadlineMs;
   private final long maxLatencyMs;
@@ -67,8 +70,8 @@ final class LatencyTarget {
         : getTargetMs();
   }
 
-  /** Adds the highest latency since the previous commit of scores. */
-  void addLatency(long latencyMs, boolean isOverloaded, long nowMs) {
+  /** Adds the highest latency of a commit of {@code messageCount} scores. */
+  void addLatency(long latencyMs, double messageCount, boolean isOverloaded, long nowMs) {
     if (!isOverloaded) {
       overloadStartMs = nowMs;
       samples.clear();
@@ -80,20 +83,27 @@ final class LatencyTarget {
     if (nowMs - latencyMs <= overloadStartMs) {
       return;
     }
-    samples.add(new Sample(nowMs, latencyMs));
+    samples.add(new Sample(nowMs, latencyMs, messageCount));
     long durationMs = nowMs - samples.getFirst().timeMs();
     if (durationMs < PERIOD_MS) {
       return;
     }
-    long[] sortedMs = samples.stream().mapToLong(Sample::latencyMs).sorted().toArray();
+    double minCount =
+        MIN_SHARE_OF_MEAN_COUNT
+            * samples.stream().mapToDouble(Sample::messageCount).average().orElseThrow();
+    long[] sortedMs =
+        samples.stream()
+            .filter(sample -> sample.messageCount() >= minCount)
+            .mapToLong(Sample::latencyMs)
+            .sorted()
+            .toArray();
     long lowMs = sortedMs[sortedMs.length / 10];
     long highMs = sortedMs[sortedMs.length * 3 / 4];
     // A message that just misses a commit waits for the next, without any queue.
-    long commitIntervalMs = durationMs / sortedMs.length;
-    lowMs =
-        lowMs + commitIntervalMs >= maxLatencyMs
-            ? Math.min(highMs, lowMs + commitIntervalMs)
-            : lowMs;
+    long intervalMs = durationMs / samples.size();
+    if (lowMs + intervalMs >= maxLatencyMs) {
+      lowMs = Math.min(highMs, lowMs + intervalMs);
+    }
     if (lowMs < MAX_PATH_OF_DEADLINE * deadlineMs) {
       pathLatencyMs = isProbing ? lowMs : Math.min(pathLatencyMs, (double) lowMs);
       isMeasured = true;

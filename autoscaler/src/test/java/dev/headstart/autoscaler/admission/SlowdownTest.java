@@ -166,6 +166,26 @@ class SlowdownTest {
     assertThat((double) source.scoredCount).isGreaterThan(0.9 * 60 * RATE);
   }
 
+  /** Real brokers need about six syncs for a message. A quiet match has commits of its own. */
+  @ParameterizedTest
+  @CsvSource({"3, 250", "3, 280", "3, 300", "12, 250", "12, 280", "12, 300"})
+  void keepsTheThroughputOfASmallClusterWhileEverySyncIsSlow(int gateCount, long syncMs) {
+    cluster = new ModelCluster(gateCount, 4);
+    LoadSource busy = new LoadSource("m1", 2000).withBatchSize(50);
+    LoadSource quiet = new LoadSource("m2", 20).withBatchSize(4);
+    cluster.offerLoad(30.4, busy, quiet);
+    cluster.pipeline.commitIntervalMs = syncMs;
+    cluster.pipeline.scoreCommitIntervalMs = syncMs;
+    cluster.pipeline.saveLatencyMs = 2 * syncMs;
+    cluster.pipeline.scoringLatencyMs = 2 * syncMs;
+    cluster.offerLoad(20, busy, quiet);
+
+    cluster.offerLoad(60, busy, quiet);
+
+    assertThat((double) busy.scoredCount).isGreaterThan(0.9 * 60 * busy.rate);
+    assertThat(busy.lateCount).isLessThan(busy.scoredCount / 100);
+  }
+
   @Test
   void admitsOnlyWhatIsOnTimeWhileANewBrokerIsCold() {
     offerLoad(6, 0.3);
