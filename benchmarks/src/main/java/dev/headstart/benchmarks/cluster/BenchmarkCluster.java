@@ -154,7 +154,7 @@ public final class BenchmarkCluster implements AutoCloseable {
       List<BrokerUsage.Sample> samples = usage.getSamples();
       return new Measurement(
           result,
-          usage.getPeakCores(),
+          usage.getPeakCores(BrokerUsage.PEAK_WINDOW_SECONDS),
           BrokerUsage.computePeakCores(
               samples.stream().skip(WARM_UP_SECONDS).toList(), BrokerUsage.PEAK_WINDOW_SECONDS),
           BrokerUsage.computePeakCores(samples, samples.size() - 1),
@@ -167,7 +167,7 @@ public final class BenchmarkCluster implements AutoCloseable {
     resources.close();
   }
 
-  List<Process> listBrokerProcesses() {
+  public List<Process> listBrokerProcesses() {
     return cluster.getBrokers().stream().map(NodeProcess::getProcess).toList();
   }
 

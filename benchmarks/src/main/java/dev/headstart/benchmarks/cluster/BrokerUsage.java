@@ -35,9 +35,9 @@ public final class BrokerUsage implements AutoCloseable {
     return List.copyOf(samples);
   }
 
-  /** Returns the cores of all brokers in the busiest {@link #PEAK_WINDOW_SECONDS}. */
-  public double getPeakCores() {
-    return computePeakCores(getSamples(), PEAK_WINDOW_SECONDS);
+  /** Returns the cores of all brokers in the busiest {@code windowSeconds}. */
+  public double getPeakCores(int windowSeconds) {
+    return computePeakCores(getSamples(), windowSeconds);
   }
 
   /** Returns the mean cores in use during the busiest run of {@code intervalCount} intervals. */

@@ -19,6 +19,7 @@ import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.workload.report.Report;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -44,7 +45,12 @@ import picocli.CommandLine.Option;
     description = "Compares cores and the highest rate with a plain Kafka log, at equal latency.")
 public final class LogCommand implements Callable<Integer> {
   private static final long DEADLINE_MS = AdmissionConfig.DEFAULTS.deadline().toMillis();
-  private static final double WARM_UP_RATE = 600_000;
+
+  /** Each kind of load has code of its own for the JIT compiler. */
+  private static final List<Double> WARM_UP_RATES = List.of(600_000.0, 40_000.0, 600_000.0);
+
+  /** Most of a trial's time at its full rate. */
+  private static final int WINDOW_SECONDS = 15;
 
   /** For the rates that Headstart did not sustain. */
   private static final long DEFAULT_TARGET_MS = 500;
@@ -52,7 +58,7 @@ public final class LogCommand implements Callable<Integer> {
   private static final double LATENCY_TOLERANCE = 0.15;
   private static final int MAX_TRIAL_COUNT = 3;
 
-  private record Row(long p99Ms, long violationCount, double peakCores, String details) {
+  private record Row(long p99Ms, long violationCount, double cores, String details) {
     boolean isSustained() {
       return p99Ms <= DEADLINE_MS && violationCount == 0;
     }
@@ -83,14 +89,11 @@ public final class LogCommand implements Callable<Integer> {
   private Map<Rate, Row> measureHeadstart() throws Exception {
     Map<Rate, Row> rows = new LinkedHashMap<>();
     try (BenchmarkCluster cluster = BenchmarkCluster.start(LimitCommand.createConfig(), options)) {
-      PlateauTrace.writeTrace(cluster.getTraceFile(), WARM_UP_RATE, options.seed);
-      var unused = cluster.replayTrace(1);
+      for (double rate : WARM_UP_RATES) {
+        var unused = runHeadstartTrial(cluster, rate);
+      }
       for (Rate rate : rates) {
-        PlateauTrace.writeTrace(cluster.getTraceFile(), rate.perSecond(), options.seed);
-        BenchmarkCluster.Measurement measurement = cluster.replayTrace(1);
-        Report report = measurement.result().report();
-        long violationCount = requireNonNull(report.audit()).countViolations();
-        Row row = new Row(report.totals().p99Ms(), violationCount, measurement.peakCores(), "");
+        Row row = runHeadstartTrial(cluster, rate.perSecond());
         rows.put(rate, row);
         if (!row.isSustained()) {
           break;
@@ -98,6 +101,17 @@ public final class LogCommand implements Callable<Integer> {
       }
     }
     return rows;
+  }
+
+  private Row runHeadstartTrial(BenchmarkCluster cluster, double rate)
+      throws IOException, InterruptedException {
+    PlateauTrace.writeTrace(cluster.getTraceFile(), rate, options.seed);
+    try (BrokerUsage usage = new BrokerUsage(cluster::listBrokerProcesses)) {
+      Report report = cluster.replayTrace(1).result().report();
+      long violationCount = requireNonNull(report.audit()).countViolations();
+      return new Row(
+          report.totals().p99Ms(), violationCount, usage.getPeakCores(WINDOW_SECONDS), "");
+    }
   }
 
   private Map<Rate, Row> measureKafka(Map<Rate, Row> headstartRows) throws Exception {
@@ -116,7 +130,9 @@ public final class LogCommand implements Callable<Integer> {
       KafkaProcesses kafka =
           resources.add(new KafkaProcesses(kafkaOptions, directory, options.outputDirectory));
       kafka.launchBrokers();
-      var unused = runKafkaTrial(kafka, texts, WARM_UP_RATE, 20);
+      for (double rate : WARM_UP_RATES) {
+        var unused = runKafkaTrial(kafka, texts, rate, /* lingerMs= */ 50);
+      }
       for (Rate rate : rates) {
         Row rival = headstartRows.get(rate);
         long targetMs = rival != null && rival.isSustained() ? rival.p99Ms() : DEFAULT_TARGET_MS;
@@ -165,7 +181,11 @@ public final class LogCommand implements Callable<Integer> {
         LogTrial.Result result = new LogTrial(servers, topic, texts, rate, lingerMs).runTrial();
         long p99Ms = result.latenciesMs().getValueAtPercentile(99);
         row =
-            new Row(p99Ms, result.violationCount(), usage.getPeakCores(), " linger_ms=" + lingerMs);
+            new Row(
+                p99Ms,
+                result.violationCount(),
+                usage.getPeakCores(WINDOW_SECONDS),
+                " linger_ms=" + lingerMs);
       }
       System.out.println("Trial: " + formatRow("kafka", rate, row));
       admin.deleteTopics(List.of(topic)).all().get();
@@ -189,12 +209,12 @@ public final class LogCommand implements Callable<Integer> {
   private static String formatRow(String system, double rate, Row row) {
     return String.format(
         Locale.ROOT,
-        "system=%s rate=%.0f p99_ms=%d violations=%d broker_cores_peak=%.2f%s",
+        "system=%s rate=%.0f p99_ms=%d violations=%d broker_cores=%.2f%s",
         system,
         rate,
         row.p99Ms(),
         row.violationCount(),
-        row.peakCores(),
+        row.cores(),
         row.details());
   }
 }
