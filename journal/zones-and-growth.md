@@ -95,3 +95,4 @@ vary more with the clients' choice of brokers, and five replicas need no remote 
 ### Simulation
 
 `CoreSimulationTest` has four more deployments: zones with a zone's outage, growth from three brokers to six and back, five voters with two outages and two lost disks, and changes between three and five. Each passed 250 seeds; the test runs 60.
+Those 60 find a guard that accepts three reports without a commit, and a planner that ignores zones.

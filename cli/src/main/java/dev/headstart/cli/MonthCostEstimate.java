@@ -2,7 +2,6 @@ package dev.headstart.cli;
 
 import dev.headstart.autoscaler.FleetSizing;
 import dev.headstart.core.InvalidInputException;
-import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.Outcome;
 import dev.headstart.simulator.Simulator;
@@ -151,7 +150,7 @@ final class MonthCostEstimate {
     double brokerCost = config.prices().brokerCores() * HOURS_PER_MONTH * inputs.coreHourPrice();
     // With three zones, each replica has its own. Other traffic stays in its zone only by chance.
     double crossingBytes =
-        inputs.replicatedBytes() * Math.min(1, (zoneCount - 1) * 2.0 / ClusterConfig.REPLICA_COUNT)
+        inputs.replicatedBytes() * Math.min(1, (zoneCount - 1) * 2.0 / config.cluster().replicas())
             + inputs.routedBytes() * (zoneCount - 1) / zoneCount;
     double trafficCost = messageCount * crossingBytes / 0x1p30 * zoneTrafficPrice;
     double sharedCost = brokerCost + inputs.diskCost() + trafficCost;

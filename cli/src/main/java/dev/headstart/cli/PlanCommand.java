@@ -123,13 +123,13 @@ final class PlanCommand implements Callable<Integer> {
     getOutput()
         .printf("%n%s%n", BrokerSizing.compute(config).describeSize(config.prices().brokerCores()));
     double diskCost = printDisks(config, meanRateOption == null ? baseline : meanRateOption);
-    printNetwork(ceiling);
+    printNetwork(ceiling, config.cluster().replicas() - 1);
     MonthCostEstimate.Inputs inputs =
         new MonthCostEstimate.Inputs(
             estimate.night(),
             coreHourPrice,
             diskCost,
-            2.0 * messageSize.bytes(),
+            (config.cluster().replicas() - 1.0) * messageSize.bytes(),
             3.0 * lineSize.bytes() + OUTPUT_FIELD_BYTES);
     getOutput()
         .printf(
@@ -316,8 +316,8 @@ final class PlanCommand implements Callable<Integer> {
         + Math.max(0, catchUpBytes - retainedBytes);
   }
 
-  /** The leader of a hot shard sends nearly every message to two replicas and to a worker. */
-  private void printNetwork(Rate ceiling) {
+  /** The leader of a hot shard sends nearly every message to each follower and to a worker. */
+  private void printNetwork(Rate ceiling, int followerCount) {
     getOutput()
         .printf(
             Locale.ROOT,
@@ -328,7 +328,9 @@ final class PlanCommand implements Callable<Integer> {
           %s/s more for each consumer that reads without compression
         """,
             new ByteSize(
-                Math.round(ceiling.perSecond() * (2 * messageSize.bytes() + lineSize.bytes()))),
+                Math.round(
+                    ceiling.perSecond()
+                        * (followerCount * messageSize.bytes() + lineSize.bytes()))),
             new ByteSize(
                 Math.round(ceiling.perSecond() * (lineSize.bytes() + OUTPUT_FIELD_BYTES))));
   }

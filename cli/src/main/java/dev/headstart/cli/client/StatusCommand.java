@@ -191,11 +191,12 @@ public final class StatusCommand implements Callable<Integer> {
     for (ClusterStatus.Broker broker : status.brokers()) {
       printRow(
           "Broker " + broker.id(),
-          "%s, pid %s, %s"
+          "%s, pid %s, %s%s"
               .formatted(
                   broker.url(),
                   Objects.toString(broker.pid(), "unknown"),
-                  broker.healthy() ? "healthy" : "NOT REPORTING"));
+                  broker.healthy() ? "healthy" : "NOT REPORTING",
+                  broker.zone() == null ? "" : ", zone " + broker.zone()));
     }
     for (ClusterStatus.Shard shard : status.shards()) {
       printRow(
