@@ -50,13 +50,16 @@ Now at most two stalls add to one backlog, which is what the planner leaves room
 |---|---|---|---|---|
 | `cricket-night --seed 502` | 1,307,572 | 0 | 1,255 ms | 340,997 |
 | `large-night --seed 601` | 599,038 | 0 | 1,351 ms | 183,450 |
+| `cricket-night --seed 9101`, first run after the change | | 0 | 1,351 ms | 319,094 |
+
+`many-matches --seed 9102`, also unseen, holds every window at 41.2% of `static` with a ratio of 45.
 
 ## One match's report
 
 The report read a row for every match and second, and charged each match for the default three hours, which exceeded its budget. The shards now sum the other matches by tenant, and the default range starts with the history.
 The shards still decode every row, so the time grows with the range times the number of matches. A report that ends now also waits 2 to 3 s for its last seconds to become final:
 in the run above it took 2.2 to 3.0 s, and with an earlier `to_ms` 0.6 to 0.8 s. The report of all 5,000 matches took 10 s and 20 MB.
-So a report of one match now ends 3 s ago unless `to_ms` says otherwise.
+So a report of one match now ends 3 s ago unless `to_ms` says otherwise. Among 5,000 matches with 75 s of history, it then took 0.4 and 0.6 s.
 
 ## The status among many alerts
 

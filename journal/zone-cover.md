@@ -17,6 +17,8 @@ The loss is that of `ZoneFailureTest`: a load of 99% of the ceiling that does no
 | **`warm`** | 2,531,440 | 49.3% | 15 s, at 600,000/s and at 3,000,000/s with workers of 7,800/s |
 | `hot` | 3,330,866 | 64.8% | Not measured. The remaining hot workers exceed the ceiling. |
 
+On `large-night --seed 601`, a loss at 605,000/s delayed only the messages of the 2 s without scoring, and refused none.
+
 `warm` costs 5.2 points: 315 more warm workers, and their cold starts. The design estimated 270 workers, which leaves the survivors exactly at the ceiling. The reserve's 5% is kept, because without it no backlog drains.
 `hot` costs three times as much again, mostly in false alerts, and saves about 12 s of refusals in an event that is rare. It is a setting, and not the default.
 
@@ -29,6 +31,7 @@ Six of the eight remaining workers were hot and the others already resuming, so 
 - **A lost zone counts for ten minutes.** Sizing for the zones that report now would ask for 1,260 workers whenever an agent restarts, and the returning zone would find `max_workers` used up.
 - **At `max_workers`, room is made in steps.** Each is three times what the empty zone has launched. Terminating its whole share at once would repeat hundreds of cold starts every five minutes in a zone that keeps refusing.
 - **The survivors are rounded up to whole workers first.** Otherwise a small fleet launches a worker for the cover, and trims it five minutes later.
+- **A hot pool in one zone is spread by resumes.** Balanced suspensions seemed enough. But in a live run one zone launched last, its new workers could not be suspended yet, and it ended with every hot worker.
 - **Machines are levelled only within their zone.** Levelling all machines would undo the zones' levels wherever they have different numbers of agents.
 
 ## Dispatch

@@ -95,7 +95,8 @@ public final class ExternalPrograms implements AutoCloseable {
   public void close() {
     processes.stream().flatMap(Process::descendants).forEach(ProcessHandle::destroyForcibly);
     processes.forEach(Process::destroyForcibly);
-    processes.forEach(process -> process.onExit().join());
+    // For a process that has ended, onExit() waits for any other that has since got its pid.
+    processes.stream().filter(Process::isAlive).forEach(process -> process.onExit().join());
   }
 
   private ProcessBuilder createBuilder(Map<String, String> environment, List<String> command) {

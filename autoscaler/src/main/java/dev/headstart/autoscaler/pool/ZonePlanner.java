@@ -38,6 +38,7 @@ public final class ZonePlanner {
   private record KnownZone(int slotCount, long seenMs) {}
 
   private final AutoscalerConfig config;
+  private final HotZoneBalancer hotBalancer = new HotZoneBalancer();
   private final Map<String, KnownZone> knownZones = new TreeMap<>();
   private List<ZoneSlots> usableZones = List.of();
   private @Nullable ZoneLayout layout;
@@ -81,11 +82,17 @@ public final class ZonePlanner {
     return target.withLevels(levels);
   }
 
-  /**
-   * Launches the workers that a zone lacks, after {@code plan} has met the extended {@code target}.
-   * At {@code max_workers}, it first terminates surplus workers of the fullest zones.
-   */
+  /** Adds to {@code plan}, which meets the extended {@code target}, what levels the zones. */
   public void planMoves(PoolTarget target, Fleet fleet, PoolPlan plan, long nowMs) {
+    planReserveMoves(target, fleet, plan, nowMs);
+    hotBalancer.planResumes(target, usableZones.size(), fleet, plan, nowMs);
+  }
+
+  /**
+   * Launches the workers that a zone lacks. At {@code max_workers}, it first terminates surplus
+   * workers of the fullest zones.
+   */
+  private void planReserveMoves(PoolTarget target, Fleet fleet, PoolPlan plan, long nowMs) {
     if (layout == null) {
       uncoveredSinceMs = Long.MAX_VALUE;
       return;

@@ -48,7 +48,7 @@ final class ControllerHarness implements ControllerOutput {
   final Map<String, Integer> slotCounts = new TreeMap<>();
   final Map<String, String> zonesByAgent = new TreeMap<>();
 
-  /** Their launches are retried and never succeed. */
+  /** Their launches fail. */
   final Set<String> refusingAgents = new HashSet<>();
 
   final Map<String, Integer> incarnations = new TreeMap<>();
@@ -190,15 +190,15 @@ final class ControllerHarness implements ControllerOutput {
             agentId, new AgentCommand(0, LogPosition.ORIGIN, List.of(), List.of()));
     List<WorkerReport> workers =
         command.workers().stream()
-            .filter(intent -> !exitedWorkers.contains(intent.workerId()))
+            .filter(
+                intent -> !exitedWorkers.contains(intent.workerId()) && !isRefused(agentId, intent))
             .map(
                 intent ->
                     new WorkerReport(
                         intent.workerId(),
-                        isRefused(agentId, intent) ? WorkerState.STARTING : advanceWorker(intent),
+                        advanceWorker(intent),
                         true,
-                        unavailableWorkers.contains(intent.workerId())
-                            || isRefused(agentId, intent)))
+                        unavailableWorkers.contains(intent.workerId())))
             .toList();
     controller.acceptAgentReport(
         new AgentReport(
@@ -210,10 +210,7 @@ final class ControllerHarness implements ControllerOutput {
             command.epoch(),
             command.position(),
             0,
-            workers.stream().anyMatch(worker -> worker.state() == WorkerState.STARTING)
-                    && refusingAgents.contains(agentId)
-                ? new LaunchFailures(1, "no capacity")
-                : launchFailures,
+            launchFailures,
             workers,
             AgentVersions.ofWorkers(Map.of()),
             drains.getOrDefault(agentId, DrainRequest.NONE),
