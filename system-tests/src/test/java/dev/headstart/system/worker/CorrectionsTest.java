@@ -98,6 +98,7 @@ class CorrectionsTest {
                       record ->
                           tuple(record.shard(), record.offset(), record.text(), 0.5f, "mock:1"))
                   .toList());
+      assertThat(corrections).extracting(Correction::tags).containsOnly(Map.of("team", "home"));
       cluster.getBroker(1).kill();
       assertThat(readAllCorrections(client, EVERYTHING))
           .containsExactlyInAnyOrderElementsOf(corrections);
@@ -162,7 +163,9 @@ class CorrectionsTest {
       List<CompletableFuture<?>> acknowledgements = new ArrayList<>();
       for (int index = 0; index < texts.size(); index++) {
         acknowledgements.add(
-            producer.sendMessage(Message.of("m1", "p" + index % 7, texts.get(index))));
+            producer.sendMessage(
+                Message.of("m1", "p" + index % 7, texts.get(index))
+                    .withTags(Map.of("team", "home"))));
       }
       acknowledgements.forEach(CompletableFuture::join);
     }
