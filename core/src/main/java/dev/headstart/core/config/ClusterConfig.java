@@ -44,7 +44,7 @@ public record ClusterConfig(
    * From this many brokers, a cluster has one lane for each by default. Lanes let one key use all
    * brokers, and on three they only cost CPU. See journal/lanes.md.
    */
-  private static final int MIN_BROKERS_FOR_LANES = 6;
+  public static final int MIN_BROKERS_FOR_LANES = 6;
 
   public static final ClusterConfig DEFAULTS =
       new ClusterConfig(

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
  */
 final class LoadGenerator {
   static final long TICK_US = 5000;
+  private static final long MESSAGES_PER_TURN = 1000;
   private static final int MAX_REUSED_BUFFERS = 256;
 
   @FunctionalInterface
@@ -98,7 +99,7 @@ final class LoadGenerator {
           public void acceptMessages(MessageSpan span, long fromIndex, long toIndex) {
             int shardCount = context.initialStatus().shards().size();
             int shard = ShardHash.getShard(span.line().match(), span.line().player(), shardCount);
-            long turn = timeUs / TICK_US + span.line().match().hashCode();
+            long turn = timeUs / TICK_US / countTicksPerTurn(span) + span.line().match().hashCode();
             if (context.settings().sendsMessages(shard, shardCount, turn)) {
               MessageRun run = new MessageRun(span, fromIndex, toIndex);
               context.recorder().addRun(Measurement.Outcome.OFFERED, run);
@@ -111,6 +112,15 @@ final class LoadGenerator {
             // postEvents keeps its own schedule, so that a full queue delays no event.
           }
         });
+  }
+
+  /**
+   * A small match stays with one part for long, or the few producers of every part would each have
+   * to send a batch for every match.
+   */
+  static long countTicksPerTurn(MessageSpan span) {
+    long durationUs = 1000 * (span.endMs() - span.line().timeMs());
+    return Long.highestOneBit(Math.max(1, MESSAGES_PER_TURN * durationUs / span.count() / TICK_US));
   }
 
   private void sendBatches(int producer, BatchSender sender)

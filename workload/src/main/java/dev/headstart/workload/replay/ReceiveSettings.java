@@ -1,6 +1,7 @@
 package dev.headstart.workload.replay;
 
 import dev.headstart.client.Stripe;
+import dev.headstart.core.config.ClusterConfig;
 
 /**
  * How a replay reads its trace's output.
@@ -12,15 +13,23 @@ import dev.headstart.client.Stripe;
 record ReceiveSettings(int stripeCount, long latencyStepMs, long deadlineMs) {
   private static final double MAX_SINGLE_CONNECTION_RATE = 750_000;
   private static final double RATE_PER_STRIPE = 250_000;
+
+  /** With lanes, a read takes round trips to the shard and to the slowest lane. */
+  private static final double RATE_PER_STRIPE_WITH_LANES = 62_500;
+
   private static final int MATCHES_PER_LATENCY_STEP = 40;
   private static final long MAX_LATENCY_STEP_MS = 50;
 
   /** {@code peakRate} is in messages per second, all of which may be on one shard. */
-  static ReceiveSettings choose(double peakRate, int matchCount, long deadlineMs) {
+  static ReceiveSettings choose(double peakRate, int matchCount, int brokerCount, long deadlineMs) {
+    double stripeRate =
+        brokerCount < ClusterConfig.MIN_BROKERS_FOR_LANES
+            ? RATE_PER_STRIPE
+            : RATE_PER_STRIPE_WITH_LANES;
     return new ReceiveSettings(
         peakRate <= MAX_SINGLE_CONNECTION_RATE
             ? 1
-            : (int) Math.min(Stripe.MAX_COUNT, Math.ceil(peakRate / RATE_PER_STRIPE)),
+            : (int) Math.min(Stripe.MAX_COUNT, Math.ceil(peakRate / stripeRate)),
         Math.min(MAX_LATENCY_STEP_MS, 1 + matchCount / MATCHES_PER_LATENCY_STEP),
         deadlineMs);
   }

@@ -162,6 +162,7 @@ public final class Replayer {
         ReceiveSettings.choose(
             summary.peakRate() * context.settings().scale(),
             summary.matches().size(),
+            context.initialStatus().brokers().size(),
             context.initialStatus().parameters().deadlineMs());
     try {
       startOffsets.forEach(

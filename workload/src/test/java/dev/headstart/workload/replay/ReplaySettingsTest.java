@@ -2,6 +2,8 @@ package dev.headstart.workload.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.workload.trace.MessageLine;
+import dev.headstart.workload.trace.MessageSpan;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,8 +40,16 @@ class ReplaySettingsTest {
   @ParameterizedTest
   @CsvSource({"3, 1200, 2", "1000, 1200, 26", "1000, 1999001, 2000", "1000, 2000001, 2002"})
   void roundsLatenciesUpButNeverPastTheDeadline(int matchCount, long latencyUs, long expectedMs) {
-    assertThat(ReceiveSettings.choose(1000, matchCount, 2000).roundLatencyMs(latencyUs))
+    assertThat(ReceiveSettings.choose(1000, matchCount, 3, 2000).roundLatencyMs(latencyUs))
         .isEqualTo(expectedMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"240000, 1", "40, 256"})
+  void aSmallMatchStaysWithOnePartForLonger(long countIn100Ms, long expectedTicks) {
+    MessageSpan span = new MessageSpan(new MessageLine(0, "m", "", "", 1), 100, countIn100Ms, 0);
+
+    assertThat(LoadGenerator.countTicksPerTurn(span)).isEqualTo(expectedTicks);
   }
 
   private static ReplaySettings createPart(int index, int count) {
