@@ -10,6 +10,8 @@ import dev.headstart.broker.cluster.topology.RestoreState.Phase;
 import dev.headstart.broker.cluster.topology.Site;
 import dev.headstart.broker.cluster.topology.TestSites;
 import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.broker.control.SavedSettings;
+import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.version.ClusterVersion;
@@ -99,6 +101,20 @@ class RestoreCoordinatorTest {
     assertThatThrownBy(() -> coordinator.finishRestore(BACKUP_ID).join())
         .hasRootCauseMessage("the brokers are resuming");
     assertThat(coordinator.finishRestore(BACKUP_ID)).isCompleted();
+  }
+
+  @Test
+  void refusesABackupOfAVersionThatTheClusterHasNotFinalized() {
+    RestorePlan plan =
+        new RestorePlan(
+            "source",
+            VersionRange.getSupported().max(),
+            2,
+            BackupLanes.NONE,
+            new SavedSettings(ControlState.INITIAL.settings(), 0, 0));
+
+    assertThatThrownBy(() -> createCoordinator(0).beginRestore(BACKUP_ID, plan))
+        .hasMessageEndingWith("Run 'headstart upgrade finalize' first");
   }
 
   @Test
