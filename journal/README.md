@@ -14,6 +14,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [zones-and-growth](zones-and-growth.md): No zone holds a majority, rented brokers get new lanes and leave in one command, and five voters rejoin after a commit without them.
 - [ratis-races](ratis-races.md): The races in Ratis 3.3.1, the workaround for each, and what to check before an upgrade.
 - [cluster-core](cluster-core.md): One single-threaded coordinator per broker, which the simulation also runs. The entry has the protocol between brokers.
+- [rolling-upgrades](rolling-upgrades.md): The cluster version rises in two steps, a stopping broker hands over its clients, and an agent's workers are replaced before it stops.
 - [peer-rpc](peer-rpc.md): One RPC layer checks both identities in a handshake. A broker whose loop thread fails refuses leadership.
 - [failure-detection](failure-detection.md): Followers compare their last entries, and the better one forces an election without a random delay.
 - [unfit-leaders](unfit-leaders.md): Brokers report their fitness for each role, and a leader hands over to a strictly fitter follower.

@@ -34,7 +34,7 @@ Under the independent record checker, the cluster went forward, back and forward
 | Cluster | Acknowledged messages | Violations |
 |---|---|---|
 | Three brokers and three shards. An emptied previous build also copied its snapshots from a new leader. | 825,768 | 0 |
-| Six brokers with lanes | U6COUNT | U6BAD |
+| Six brokers with lanes | 1,023,877 | 0 |
 
 `RollingUpgradeTest` does the same in every full test run. A second checkout would tie it to the repository's history, and a setting that lowers the version would be production code for a test.
 So it replaces the one method that returns the supported range, and the decoders of entries and sections refuse what that range lacks.
@@ -52,7 +52,9 @@ So it replaces the one method that returns the supported range, and the decoders
 The drain flag lives in the agent's memory and travels in its reports. A replicated flag would need a new control entry, and a rule for when a restarted agent loses it.
 While a drain runs, the autoscaler's suspensions and terminations are dropped, because it would undo the replacements as surplus.
 
-SIGTERM starts a drain, so systemd and Kubernetes need no hook and the agent needs no admin token. It waits 5 s by default, because a supervisor's SIGKILL would leave remote instances running. The shipped unit and chart allow 5 minutes.
+SIGTERM starts a drain, so systemd and Kubernetes need no hook and the agent needs no admin token. The first default was to wait 5 s, to end before a container runtime's SIGKILL. That is shorter than a cold start.
+With 8 s cold starts, and one of three agents stopping every 13 s through a burst, 50,393 of 476,637 messages were refused and 10,558 were late (six brokers that also restarted, load average 150).
+An agent that is killed in the middle of its drain is no worse off than one without a drain, so the default is now 5 minutes.
 A lone agent has nobody to wait for, and stopped in 0.4 s.
 
 The command first returned as soon as the agent was empty. `agents list` could then show the replacements as still starting, because only the controller gets reports at once. It now waits one report interval.
@@ -68,10 +70,15 @@ These are single runs on one machine, with a load average of about 20.
 | Restarts of brokers and agents | 26 and 6 | 21 and 5 |
 | Late or refused, of 714,955 messages | 0 | 0 |
 | p99, and the longest stall of the output | 238 ms, 357 ms | 243 ms, 680 ms |
-| Plain requests that failed, of about 10,000 | 242 | 14, all on idle connections that the client reused after the exit |
+| Plain requests that failed, of about 10,000 | 242 | 14 |
 | From SIGTERM to the exit | 0.2 to 0.3 s | 1.1 to 1.3 s |
 
+Those clients reused idle connections without checking whether they had been closed. With that check, none of 8,607 requests failed in ten restarts of six brokers.
 The three additions were not measured separately. With three brokers at this rate the leader scores everything, so the handover of scoring played no part.
 A holder that fails a call is excluded for a time, and its chunks are scored again. One that reports no workers finishes them and gets no more, so a stopping broker does that.
 
-SCENARIO
+## The scenario
+
+`system-tests/scenarios/rolling-restart.txt` ran on one machine's loopback, from the previous build to this one, with a peak of 6,000 messages/s, 60 s cold starts and a load average of about 130.
+The first 200 s say nothing about restarts: the machine was so overloaded that the control group had had 60 elections, and the cluster was not ready when the load began. Messages were late and refused then.
+In the remaining 460 s, with two bursts, six restarts of brokers and five of agents, no message was late or refused, and the slowest took 656 ms.

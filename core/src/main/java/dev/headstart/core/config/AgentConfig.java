@@ -20,7 +20,7 @@ import java.util.Optional;
  * @param assignmentTimeout a worker that takes no tasks this long after its launch or resume is
  *     terminated; the default and maximum leave 5 s of the two minutes for the termination
  * @param stopTimeout how long an agent waits after SIGTERM for its workers to be replaced. The
- *     default ends before the 10 s after which a container runtime kills it.
+ *     default covers a failed launch and its successor.
  */
 public record AgentConfig(
     Optional<String> id,
@@ -38,7 +38,7 @@ public record AgentConfig(
           Duration.ZERO,
           Duration.ZERO,
           MAX_ASSIGNMENT_TIMEOUT,
-          Duration.ofSeconds(5));
+          Duration.ofMinutes(5));
 
   public AgentConfig {
     require(

@@ -57,7 +57,8 @@ public final class WorkerTestbed implements AutoCloseable {
     config =
         ConfigLoader.parseYaml(
             "cluster:\n  brokers: " + Json.MAPPER.writeValueAsString(addresses.subList(0, 3)),
-            base);
+            // No controller would replace the workers of a stopping agent.
+            base.with("agent.stop_timeout", "0s"));
     for (int index = 0; index < 3; index++) {
       addNode();
     }
