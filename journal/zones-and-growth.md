@@ -31,6 +31,9 @@ The figure is the longest pause in one consumer's output. Nothing acknowledged w
 The slow run showed two leaderships of lanes moving **to** frozen brokers. Those had just lost their own lanes, so they looked underloaded, and were still within the second after which a broker is unreachable.
 A broker now receives a balanced leadership only if it has reported since the latest election in each of its groups. That run also had texts that fail the scorer, and the later ones had not, so the change's own gain is not known.
 
+A last run, with six brokers, five replicas and failing texts, had a load average of up to 206. Its output paused for 0.85 to 1.36 s in five faults: three frozen zones, and two brokers killed or frozen.
+In the two at the highest load, no batch was acknowledged for **2.6 and 3.3 s**. That run had refusals for capacity, and its producers wait up to 4 s for a silent broker; the cause was not isolated.
+
 ### Bytes between zones
 
 Six brokers, and one `produce` and one `consume` in each zone, with 450,000 real tweets. The bytes are those of the TCP connections, for each message. "Without" is the same placement with no `node.zone` and no `--zone`, so each client picks a broker at random.
