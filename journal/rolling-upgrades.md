@@ -55,6 +55,7 @@ While a drain runs, the autoscaler's suspensions and terminations are dropped, b
 SIGTERM starts a drain, so systemd and Kubernetes need no hook and the agent needs no admin token. The first default was to wait 5 s, to end before a container runtime's SIGKILL. That is shorter than a cold start.
 With 8 s cold starts, and one of three agents stopping every 13 s through a burst, 50,393 of 476,637 messages were refused and 10,558 were late (six brokers that also restarted, load average 150).
 An agent that is killed in the middle of its drain is no worse off than one without a drain, so the default is now 5 minutes.
+With it, the same run had no late or refused message, through 13 restarts of brokers and six of agents. Each agent took 9 s to stop, so they restarted every 17 s.
 A lone agent has nobody to wait for, and stopped in 0.4 s.
 
 The command first returned as soon as the agent was empty. `agents list` could then show the replacements as still starting, because only the controller gets reports at once. It now waits one report interval.
