@@ -86,21 +86,19 @@ class ControllerZonesTest {
 
   @Test
   void spreadsAHotPoolThatOneZoneHoldsAlone() {
-    startController(ControllerHarness.CONFIG.with("autoscaler.min_workers", "4"), "a1 a2 a3 b1 c1");
-    harness.reportingAgents.removeAll(List.of("a1", "a2", "a3"));
+    startController(ControllerHarness.CONFIG.with("autoscaler.min_workers", "4"), "a1 a2 b1");
+    harness.reportingAgents.removeAll(List.of("a1", "a2"));
     harness.advanceTime(60_000);
-    // New workers stay hot for a while, so the older zones' workers are suspended first.
+    // New workers stay hot for a while, so the other zone's workers are suspended first.
     harness.launchesPending = true;
-    harness.reportingAgents.addAll(List.of("a1", "a2", "a3"));
+    harness.reportingAgents.addAll(List.of("a1", "a2"));
     harness.advanceTime(1000);
     harness.launchesPending = false;
     harness.advanceTime(300_000);
     long resumeCount = harness.update.fleet().resumes();
     harness.advanceTime(300_000);
 
-    assertThat(harness.update.fleet().zones())
-        .extracting(ZoneStatus::hot)
-        .containsExactlyInAnyOrder(2, 1, 1);
+    assertThat(harness.update.fleet().zones()).extracting(ZoneStatus::hot).containsExactly(2, 2);
     assertThat(harness.update.fleet().resumes()).isEqualTo(resumeCount);
   }
 
