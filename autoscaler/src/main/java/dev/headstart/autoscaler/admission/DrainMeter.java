@@ -163,7 +163,9 @@ final class DrainMeter {
       return;
     }
     Progress longStart = findStart(Math.max(LONG_PERIOD_MS, peakLatencyMs), nowMs);
-    long gapMs = findLongestGapMs(isOverloaded ? Long.MIN_VALUE : queueStartMs);
+    // Outside a shortage, a gap that many quick commits have followed was a failover.
+    int gapCount = hasShortage(nowMs) ? Integer.MAX_VALUE : 2 * MIN_GAP_COUNT;
+    long gapMs = findLongestGapMs(isOverloaded ? Long.MIN_VALUE : queueStartMs, gapCount);
     Progress start = findStart(Math.max(PERIOD_MS, MIN_GAP_COUNT * gapMs), nowMs);
     history.removeIf(old -> old.timeMs() < Math.min(start.timeMs(), longStart.timeMs()));
     double measuredRate = computeRate(start, nowMs);
@@ -194,11 +196,14 @@ final class DrainMeter {
     }
   }
 
-  private long findLongestGapMs(long startMs) {
+  /** Considers the last {@code maxCount} gaps from {@code startMs} on. */
+  private long findLongestGapMs(long startMs, int maxCount) {
     long gapMs = 0;
     long previousMs = history.getFirst().timeMs();
+    int remainingCount = history.size();
     for (Progress progress : history) {
-      gapMs = previousMs < startMs ? 0 : Math.max(gapMs, progress.timeMs() - previousMs);
+      boolean isOld = remainingCount-- > maxCount || previousMs < startMs;
+      gapMs = isOld ? 0 : Math.max(gapMs, progress.timeMs() - previousMs);
       previousMs = progress.timeMs();
     }
     return gapMs;
