@@ -64,7 +64,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [warm-up](warm-up.md): A broker runs its message path on generated batches before it is ready.
 - [state-limits](state-limits.md): Old producer rows move to disk, and the last fifth of the key and match limits is reserved for light users.
 - [admission](admission.md): How brokers enforce one ceiling without a controller, and model the queue to refuse what would be late. **Partly superseded** by [admission-window](admission-window.md).
-- [admission-window](admission-window.md): One window from the fleet's capacity and the measured drain rate, a wait that outlasts a failover, and ranks for tenants and matches.
+- [admission-window](admission-window.md): One window from the fleet's capacity and the measured drain rate, a wait that outlasts a failover, a probed latency target, and ranks for tenants and matches.
 - [overloaded-brokers](overloaded-brokers.md): Why consumers fell behind when brokers lacked CPU or bandwidth, and how brokers and clients respond.
 
 ## Scoring and dispatch
@@ -168,7 +168,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [thread-handoffs](thread-handoffs.md): Single thread handoffs were removed, instead of building one data loop per broker.
 - [compiler-options](compiler-options.md): Of the JIT options that were tried, only lower inlining limits saved CPU, and only during warm-up.
 - [resident-heap](resident-heap.md): Brokers keep their heap resident, because page faults on a growing heap delayed bursts.
-- [kafka-comparison](kafka-comparison.md): The method and results of the comparison with Kafka Streams.
+- [kafka-comparison](kafka-comparison.md): The method and results of the comparisons with Kafka Streams and with a plain Kafka log.
 - [full-scale](full-scale.md): Runs on 40 to 747 machines.
 - [final-runs](final-runs.md): Release 0.3 on separate machines, and through a whole night on one.
 - [cost-of-the-fixes](cost-of-the-fixes.md): The correctness fixes of 0.4 left the latency unchanged, and cost up to 10% more CPU.

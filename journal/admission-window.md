@@ -110,3 +110,67 @@ The peak latency also exceeds the target behind a real queue, so the second desi
 In one live run (load 222) it was back at about 1,300/s after 20 s. At 400 ms the mean is just below the target, and the window stops growing too early; that test is expected to fail.
 
 Leaders also resigned in turn, because equally slow disks finish their syncs more than an election timeout apart. A leader's disk may now trail by the followers' own latency, up to 1 s, in addition.
+
+## A window that fed on its own refusals
+
+Twelve brokers with 400 workers [refused 38%](lanes-at-scale.md) at 3,000,000/s, while the workers were idle for much of the time. On those starved machines a message took about 0.93 s from its commit to its score's.
+This section replaces the turns, `OverloadLatency` and the detection of slow syncs above.
+
+| Cause | Change |
+|---|---|
+| The budget reserved 50 ms for each other broker's tasks, so 550 ms with twelve. With real schedulers in virtual time, the p99 exceeds the backlog's time by 16 to 139 ms with three brokers, 33 to 128 with six, and 51 to 201 with twelve. | At most 250 ms. A first formula with 130 ms for six brokers failed `AdmittedLatencyTest` at 1,944 ms. |
+| An overload cut the window to 0.65 of a budget of 0.8 s. It then held 0.52 / 0.93 = 56% of the capacity, and those refusals kept the overload going. In the model, twelve gates and a path of 1.1 s refused 30% for ever. | `LatencyTarget`, for both the fleet's window and the drain rate's. |
+| A nearly full window made a batch wait up to 390 ms for its gate's turn, and the wait counted against its budget. | All gates announce claims at once, and decide after 30 ms. |
+
+Twelve brokers and 120 workers of 1,000/s on one machine did **not** show the fault, even at 95% load with a frozen leader: their path took 0.15 s.
+
+**One target instead of two detectors.** Behind a queue the latency follows the target, and on a long path it does not. At a fixed target the two look the same, so the gates probe, as BBR does:
+for 2 s of every 5 s on the cluster's clock, the target is 0.9 of the estimated path. The tenth percentile of a period is the next estimate, and the target is 0.4 s above it.
+The old detector had a worse fault than the one that I was looking for: it took a disk that syncs in groups for a long path, and raised the target above the deadline. Real disks sync in groups, and the model did not.
+
+| Attempt | Result |
+|---|---|
+| Raise the target when the median stays above it, without a probe | A path just at the target is never detected, and stays at two thirds of its throughput. |
+| Grow by 1.6 until a queue appears | A queue that is flat at the target looks like no queue, so the target rose in every period: 65% late. |
+| Lower the rate whenever few scores arrive | After refusals, the rate fell to 1% of the true one. Now it falls at once only while the latency rises. |
+| Let every refusal restart the overload | A flush that fits the normal target, but not the overload's, was refused for ever. Without the restart, a grouping disk at 80% of the traffic is late 7.9% of the time, not 1.5%. I kept the recovery. |
+| The latency of every commit | A quiet match's commits understated it: up to 94% refused with syncs of 280 ms. |
+| Weigh commits by their messages | Large groups dominated, the estimate rose in every period, and 20% were late. Now commits below a fifth of the mean size are ignored. |
+| Hold batches in any stall over 0.6 s | Not built: it would make messages late in a stall that they survive today. Only a stall after a queue has begun to grow uses the last rate. |
+
+**Virtual time.** Each cell is the mean and the worst of six runs, with 1, 3 and 12 gates and two phases. The rows marked * precede the filter for small commits, and all precede the rule for a second failover.
+
+| Scenario | Before | After |
+|---|---|---|
+| Last refusal after an overload that leaves a path of 1.3 s; 1.5 s | Never; never | 8 s (21 s); 10 s (15 s) |
+| The same at 1.65 s | Never | 21 s (**never**, in the worst run) |
+| Disks sync in groups at 40% of the traffic: late in the first minute* | 46% (56%) | **2.8%** (3.6%) |
+| The same at 20%*; 80%* | 54% (85%); 26% (43%) | **9.2%** (17%); **7.5%** (24%) |
+| The same at 15% to 60%, from 25 s on | | 0 |
+| The same at 10%, from 25 s on | | **36%** (94%) |
+| The rate varies by 50% every second: late* | 2.8% (5.3%) | **1.3%** (3.5%) |
+| Saves take 1.3 s at 40% of the traffic: throughput lost | 0 | **7.7%** (9%), to the probes |
+| The same at 1.5 s | 76% (89%) | 6.8% (8%) |
+| Syncs of 350; 450; 500 ms: throughput lost from 20 s on | 12% (71%); 0; 25% (75%) | 0; **6.6%** (19%); 2.3% (6%) |
+
+**One machine**, with the generator above and a consumer that reconnects. Cells are the late share of the acknowledged messages, with the load average on 32 cores. The runs are not paired, and none has the rule for a second failover.
+
+| Fault | Before | Intermediate versions | Last version |
+|---|---|---|---|
+| Disks sync 100 kB/s | 30% (81) | 8.0% (25), 2.7% (65), 0.2% (319), 4.2% (82) | 0.4% (106) |
+| Texts become ten times as long | 1.5% (31) | 0 (48), 0 (45) | **3.6%** (121) |
+| Brokers are stopped for 190 of every 205 ms | 0.5% (63) | 1.7% (50), 0.4% (143) | **2.1%** (86) |
+| Every sync takes 300 ms, and a message 1.8 s | 1.2%, and 17% refused (41) | 4.8%, and 59% refused (461) | **5.2%, and 36% refused** (188) |
+| Every sync takes 400 ms, and a message 2.4 s | 90%, and 18% refused (25) | 93%, and 32% refused (19) | |
+| Twelve brokers; every sync takes 180 ms from the start of a ramp to 28,000/s | 22%, and 43% refused (over 90) | | **39%, and 75% refused** (over 80) |
+
+So **99% is still not reached reliably.** Most late messages are from a fault's first two seconds. Only the slow disk is clearly better, and slow syncs are worse.
+In the last row the old window stood at 0.54 s of the capacity, as calculated above. The new one started from the low rate at the foot of the ramp, and grew by under 10% a second.
+In the model, such a ramp is refused by 7% to 39% in its first 40 s. Skipping the probe while the throughput grows did not change that.
+
+Measuring over three whole gaps made a second failover within 10 s lower the rate for 1.8 s, and `SignalPolicyTest` had refusals. Outside a shortage, only the last six gaps count now.
+
+A complete stall of the scores used to fill the fleet's whole window, which takes 15 s at a tenth of the capacity. The window now closes once the oldest committed message is late.
+With two brokers of a lane killed, it closed within 2 s, and named the brokers.
+
+The code did not shrink: three classes became one, and the package still has about 2,840 lines.

@@ -164,3 +164,20 @@ of `flush.messages` recommends. `--broker-set` and `--streams-set` override the 
 
 Kafka is a dependency of the
 `benchmarks` module only and is not in the distribution.
+
+## Kafka as a plain log
+
+```sh
+bin/benchmark kafka-log
+```
+
+An earlier trial gave Kafka 0.7 cores at 600,000/s, but its producers lingered for 250 ms, which sets both its latency and most of its cost. So this benchmark measures Headstart first,
+and then searches, in up to three trials, for the `linger.ms` that brings Kafka's p99 within 15% of Headstart's. It reports the closest trial. Where Headstart misses a rate, the target is 500 ms.
+
+- Both have three brokers on loopback, three replicas, and a sync before each acknowledgement (`log.flush.interval.messages=1`, `acks=all`, `min.insync.replicas=2`).
+- Both get three warm-up trials, and then 25 s at each rate, with 80% on one key or partition. Cores are those of the three brokers in the busiest 15 s.
+- Kafka's producers compress with Zstandard level 1. There are six, against Headstart's 64, which gives Kafka larger batches.
+- One consumer reads each of three partitions, and checks every record's order and bytes. The hot partition's single consumer can be what limits Kafka's highest rate.
+
+The only run so far was a check of the command, with one warm-up trial and a 5 s window, at a load average of 30 to 280 on 32 cores. It is **no comparison**: Headstart missed 600,000/s with a p99 of 6,751 ms,
+and Kafka used 2.5 cores at 40,000/s but 0.9 at 600,000/s, probably because it was still compiling. Both audits were clean.

@@ -42,7 +42,7 @@ At 3,000,000/s each broker's JVM used 0.8 to 2.1 cores, and wrote 35 to 100 MB/s
 
 - **At 6,000,000/s the brokers acknowledged everything on schedule,** so lanes and disks were not the limit. The mean queue took 1.8 s and the commit of scores 0.8 s. The shard's leader was 15% idle, and spent 0.55 cores in GC.
 - **With Zipf keys, the commit of scores took 1.9 s.** The shard's one apply thread is the likely limit: it takes 348 to 424 ns a message on a faster machine, and its host withheld 36%. This was not isolated.
-- **The runs with 400 workers are undiagnosed.** They had 100 worker JVMs on each machine, and a configured capacity only 4% above the load. But 33% was also refused at 2,000,000/s, on new JVMs, so admission may be at fault.
+- **The runs with 400 workers are undiagnosed.** They had 100 worker JVMs on each machine, and a configured capacity only 4% above the load. But 33% was also refused at 2,000,000/s, on new JVMs, so admission may be at fault. [It partly was.](admission-window.md#a-window-that-fed-on-its-own-refusals)
 
 ## Three brokers with one shard
 
