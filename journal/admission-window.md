@@ -157,16 +157,19 @@ The old detector had a worse fault than the one that I was looking for: it took 
 
 | Fault | Before | Intermediate versions | Last version |
 |---|---|---|---|
-| Disks sync 100 kB/s | 30% (81) | 8.0% (25), 2.7% (65), 0.2% (319), 4.2% (82) | 0.4% (106) |
+| Disks sync 100 kB/s | 30% (81) | 8.0% (25), 2.7% (65), 0.2% (319), 4.2% (82) | 0.4% (106), **5.2%** (32) |
 | Texts become ten times as long | 1.5% (31) | 0 (48), 0 (45) | **3.6%** (121) |
-| Brokers are stopped for 190 of every 205 ms | 0.5% (63) | 1.7% (50), 0.4% (143) | **2.1%** (86) |
+| Brokers are stopped for 190 of every 205 ms | 0.5% (63) | 1.7% (50), 0.4% (143) | **2.1%** (86), **2.6%** (32) |
 | Every sync takes 300 ms, and a message 1.8 s | 1.2%, and 17% refused (41) | 4.8%, and 59% refused (461) | **5.2%, and 36% refused** (188) |
 | Every sync takes 400 ms, and a message 2.4 s | 90%, and 18% refused (25) | 93%, and 32% refused (19) | |
 | Twelve brokers; every sync takes 180 ms from the start of a ramp to 28,000/s | 22%, and 43% refused (over 90) | | **39%, and 75% refused** (over 80) |
 
-So **99% is still not reached reliably.** Most late messages are from a fault's first two seconds. Only the slow disk is clearly better, and slow syncs are worse.
+So **99% is still not reached reliably.** Most late messages are from a fault's first two seconds. Only the slow disk is clearly better. Slow CPUs and slow syncs are worse in these runs.
 In the last row the old window stood at 0.54 s of the capacity, as calculated above. The new one started from the low rate at the foot of the ramp, and grew by under 10% a second.
 In the model, such a ramp is refused by 7% to 39% in its first 40 s. Skipping the probe while the throughput grows did not change that.
+
+`burst --scenario steepest-burst --fault pause`, on `paced` workers of 7,800/s, held at 600,000/s with nothing refused and a burst p99 of 1,135 ms, at a load of about 50.
+Two earlier runs at loads of 100 and 550 **missed**, with 29% and 53% refused. Killing the leader at 2,600/s refused nothing.
 
 Measuring over three whole gaps made a second failover within 10 s lower the rate for 1.8 s, and `SignalPolicyTest` had refusals. Outside a shortage, only the last six gaps count now.
 
