@@ -164,7 +164,7 @@ The old detector had a worse fault than the one that I was looking for: it took 
 | Every sync takes 400 ms, and a message 2.4 s | 90%, and 18% refused (25) | 93%, and 32% refused (19) | |
 | Twelve brokers; every sync takes 180 ms from the start of a ramp to 28,000/s | 22%, and 43% refused (over 90) | | **39%, and 75% refused** (over 80) |
 
-So **99% is still not reached reliably.** Most late messages are from a fault's first two seconds. Only the slow disk is clearly better. Slow CPUs and slow syncs are worse in these runs.
+So **99% is still not reached reliably.** Most late messages are from the first eight seconds of a fault. Only the slow disk is clearly better. Slow CPUs and slow syncs are worse in these runs.
 In the last row the old window stood at 0.54 s of the capacity, as calculated above. The new one started from the low rate at the foot of the ramp, and grew by under 10% a second.
 In the model, such a ramp is refused by 7% to 39% in its first 40 s. Skipping the probe while the throughput grows did not change that.
 
