@@ -1088,7 +1088,7 @@ components:
         NFC on every route. match must not be empty, and an empty player differs from an absent one.
     Tags:
       type: object
-      description: A name has 1 to 64 bytes, and a value at most limits.max_identifier_size. In a request, a tag whose value is null is absent.
+      description: A name has 1 to 64 bytes, and a value at most limits.max_identifier_size. In a request, a tag whose value is null is absent, and an array instead of this object is ignored.
       maxProperties: 8
       additionalProperties: {type: string}
     Message:

@@ -212,8 +212,15 @@ final class MessageReader implements Closeable {
     return target;
   }
 
-  /** A tag whose value is null is absent, like any other field. */
+  /**
+   * A tag whose value is null is absent, like any other field. An array is ignored, because
+   * Logstash and Filebeat add one of this name to their events.
+   */
   private void readTags(Utf8Slice target) throws IOException {
+    if (parser.isExpectedStartArrayToken()) {
+      parser.skipChildren();
+      return;
+    }
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw createFieldError(
           "tags",

@@ -221,12 +221,18 @@ class JsonLinesBodyTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"[]", "['beats_input_codec_plain_applied']", "[{'name':'goal'},[1]]"})
+  void ignoresAnArrayNamedTags(String array) {
+    assertThat(parseTags("'tags':" + array + ",'player':'p9'")).isEmpty();
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '`',
       textBlock =
           """
-          'tags':['a']              | field "tags" must be an object of strings
+          'tags':'team=home'        | field "tags" must be an object of strings
           'tags':{'a':1}            | field "tags.a" must be a string, found a number
           'tags':{'a':{}}           | field "tags.a" must be a string, found an object
           'tags':{'a':'b','a':'c'}  | field "tags.a" occurs twice

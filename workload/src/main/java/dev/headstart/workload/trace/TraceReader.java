@@ -160,6 +160,11 @@ public final class TraceReader implements LineSource {
   }
 
   private Map<String, String> parseTags() throws IOException {
+    if (parser.isExpectedStartArrayToken()) {
+      // The brokers also ignore an array, which log shippers add.
+      parser.skipChildren();
+      return Map.of();
+    }
     if (!parser.isExpectedStartObjectToken()) {
       throw createError(
           "tags must be an object of strings, found " + Json.describeToken(parser.currentToken()));

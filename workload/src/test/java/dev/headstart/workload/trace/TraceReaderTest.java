@@ -53,6 +53,14 @@ class TraceReaderTest {
             new EventLine(8, "m1", "", MatchEventType.RED_CARD));
   }
 
+  @Test
+  void ignoresAnArrayNamedTags() throws IOException {
+    String line = FIRST_LINE.replace("{", "{\"tags\": [\"a\", {\"text\": \"b\"}], ");
+
+    assertThat(readAll(Files.writeString(directory.resolve("trace.jsonl"), line)))
+        .containsExactly(FIRST_MESSAGE);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -67,7 +75,7 @@ class TraceReaderTest {
       {"time_ms": 6, "match": "m1", "text": ["a"]} | text must be a string
       {"time_ms": 6, "match": "m1", "text": "", "weight": -1} | weight must be between
       {"time_ms": 6, "match": "m1" | invalid JSON
-      {"time_ms": 6, "match": "m1", "text": "", "tags": ["a"]} | tags must be an object
+      {"time_ms": 6, "match": "m1", "text": "", "tags": "a"} | tags must be an object
       {"time_ms": 6, "match": "m1", "text": "", "tags": {"a": 1}} | tags.a must be a string
       {"time_ms": 6, "match": "m1", "text": "", "tags": {"": "b"}} | a name of 0 bytes
       [1, 2] | one JSON object per line
