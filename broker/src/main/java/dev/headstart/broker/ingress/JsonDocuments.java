@@ -21,6 +21,9 @@ final class JsonDocuments {
   private int outputLength;
   private boolean hasBrokenString;
 
+  /** Whether an object starts where no value may, as it does after a truncated line. */
+  private boolean hasMisplacedObject;
+
   private JsonDocuments(byte[] body) {
     this.body = body;
     position = LineValidator.measureByteOrderMark(body, 0);
@@ -54,14 +57,10 @@ final class JsonDocuments {
   private byte[] convertObjects() {
     output = new byte[body.length + 1];
     for (int next = skipWhitespace(); next >= 0; ) {
-      if (next != '{' || !copyValue() || hasBrokenString) {
+      if (next != '{' || !copyValue() || hasBrokenString || hasMisplacedObject) {
         return body;
       }
-      int valueEnd = position;
       next = skipWhitespace();
-      if (next >= 0 && ByteSearch.findNewline(body, valueEnd, position) == position) {
-        return body;
-      }
       writeByte('\n');
     }
     return Arrays.copyOf(output, outputLength);
@@ -114,6 +113,7 @@ final class JsonDocuments {
    */
   private boolean copyValue() {
     int depth = 0;
+    boolean allowsValue = true;
     while (position < body.length) {
       byte next = body[position];
       if (depth == 0 && (next == ',' || next == ']')) {
@@ -123,7 +123,10 @@ final class JsonDocuments {
         writeByte(' ');
       } else if (next == '"') {
         copyString();
+        allowsValue = false;
       } else {
+        hasMisplacedObject |= next == '{' && !allowsValue;
+        allowsValue = next == ':' || next == ',' || next == '[';
         position++;
         writeByte(next);
         if (next == '{' || next == '[') {

@@ -32,7 +32,8 @@ final class JsonLinesBody implements MessageSource {
   JsonLinesBody(byte[] body, LimitsConfig limits, boolean skipsInvalidLines) {
     this.body = body;
     this.limits = limits;
-    this.skipsInvalidLines = skipsInvalidLines;
+    // Skipping would acknowledge, and so lose, every message of a misconfigured sender.
+    this.skipsInvalidLines = skipsInvalidLines && !LineValidator.hasOtherEncoding(body);
   }
 
   /** Returns the lines that {@link #readMessages} has skipped. */

@@ -1,17 +1,25 @@
 package dev.headstart.broker.ingress;
 
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.codec.ByteSearch;
 import dev.headstart.core.codec.Utf8Sequences;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what Jackson does not: the length of each line, and strict UTF-8. */
 final class LineValidator {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
   private static final byte[] GZIP_MAGIC = {0x1F, (byte) 0x8B};
+
+  /** The starts of gzip, Zstandard, and UTF-16 in both byte orders. None is valid UTF-8. */
+  private static final List<byte[]> OTHER_ENCODING_PREFIXES =
+      List.of(
+          GZIP_MAGIC, ChunkFrame.MAGIC, "\uFEFF".getBytes(UTF_16LE), "\uFEFF".getBytes(UTF_16BE));
 
   /**
    * The lines before the first invalid one.
@@ -51,6 +59,16 @@ final class LineValidator {
       }
     }
     return new ValidPrefix(cleaned, body.length, null);
+  }
+
+  /** Returns whether all of {@code body} is compressed or in UTF-16, and so has no valid line. */
+  static boolean hasOtherEncoding(byte[] body) {
+    for (byte[] prefix : OTHER_ENCODING_PREFIXES) {
+      if (hasPrefix(body, 0, prefix)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static int measureByteOrderMark(byte[] body, int start) {

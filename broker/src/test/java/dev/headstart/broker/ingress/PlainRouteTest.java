@@ -1,5 +1,7 @@
 package dev.headstart.broker.ingress;
 
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
@@ -33,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +45,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -140,7 +144,9 @@ class PlainRouteTest {
         "\uFEFF" + FIRST + "\r\n\r\n" + SECOND + "\r\n",
         "[" + FIRST + "," + SECOND + "]",
         "\uFEFF [\r\n  " + FIRST + " ,\r\n  " + SECOND.replace(":", " :\r\n\t") + "\r\n]\r\n",
-        FIRST.replace("{", "{\n  ") + "\n" + SECOND.replace(",", ",\n") + "\n");
+        FIRST.replace("{", "{\n  ") + "\n" + SECOND.replace(",", ",\n") + "\n",
+        FIRST.replace("{", "{\n  ") + SECOND.replace(",", ",\n"),
+        FIRST.replace("}", ",\"links\":[\n{},\n{\"a\":\n{}}]}\n") + SECOND);
   }
 
   @ParameterizedTest
@@ -185,6 +191,39 @@ class PlainRouteTest {
           .contains("JSON array is truncated or malformed");
     }
     assertThat(readTexts()).isEmpty();
+  }
+
+  /** A shipper that got 200 would discard all of these messages. */
+  @Test
+  void refusesAnUndeclaredEncodingEvenWithSkip() throws Exception {
+    startBrokers(CONFIG);
+    String text = createBody("a", 100);
+    ByteArrayOutputStream gzip = new ByteArrayOutputStream();
+    try (GZIPOutputStream output = new GZIPOutputStream(gzip)) {
+      output.write(text.getBytes(UTF_8));
+    }
+
+    for (Map.Entry<String, byte[]> body :
+        List.of(
+            Map.entry("Content-Encoding: gzip", gzip.toByteArray()),
+            Map.entry("Content-Encoding: zstd", compressAsStream(text.getBytes(UTF_8), 1)),
+            Map.entry("as UTF-8", ("\uFEFF" + text).getBytes(UTF_16BE)),
+            Map.entry("as UTF-8", ("\uFEFF" + text).getBytes(UTF_16LE)))) {
+      JsonNode problem =
+          parseAnswer(servers.get(0).sendPost(PATH + "?invalid=skip", body.getValue()), 400);
+      assertThat(problem.get("detail").asText()).contains(body.getKey());
+    }
+    assertThat(readTexts()).isEmpty();
+  }
+
+  @Test
+  void keepsTheLinesBetweenAMissingAndAnExcessBrace() throws Exception {
+    startBrokers(CONFIG);
+    String body = String.join("\n", FIRST.replace("}", ""), FIRST, SECOND + "}", SECOND);
+
+    assertThat(listRejectedLines(parseAnswer(sendPost(0, "?invalid=skip", body), 200)))
+        .containsExactly(1, 3);
+    assertThat(readTexts()).containsExactly("a, \"b]\\", "c");
   }
 
   @Test
