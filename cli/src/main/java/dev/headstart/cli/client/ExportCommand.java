@@ -83,6 +83,9 @@ public final class ExportCommand implements Callable<Integer> {
           "--from (%s) must be between 1970 and --to (%s)"
               .formatted(Instant.ofEpochMilli(fromMs), Instant.ofEpochMilli(toMs)));
     }
+    if ("".equals(match)) {
+      throw new InvalidInputException("--match must not be empty; omit it to export all matches");
+    }
     // Unlike a short number, ISO 8601 cannot be taken for an offset.
     Subscription subscription =
         Subscription.startFrom(
@@ -187,7 +190,9 @@ public final class ExportCommand implements Callable<Integer> {
             .toList();
     if (!missing.isEmpty() && !allowsMissing) {
       throw createMissingError(
-          missing.stream().map(MissingRange::describeRange).collect(Collectors.joining(". ")));
+          MissingRange.mergeRanges(missing).stream()
+              .map(MissingRange::describeRange)
+              .collect(Collectors.joining(". ")));
     }
   }
 

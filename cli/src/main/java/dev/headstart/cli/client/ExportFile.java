@@ -1,7 +1,6 @@
 package dev.headstart.cli.client;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,6 +11,8 @@ import dev.headstart.client.ScoredMessage;
 import dev.headstart.core.Failures;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
+import dev.headstart.core.io.PrivateFiles;
+import dev.headstart.workload.trace.OutputFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,6 +27,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,10 @@ final class ExportFile implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final ObjectWriter WRITER =
       Json.MAPPER.writer().without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
+
+  /** DuckDB and pandas select a file's reader by these extensions. */
+  private static final Pattern OTHER_FORMAT =
+      Pattern.compile("(?i)\\.(csv|tsv|parquet|xlsx|zst|bz2|xz|zip)(\\.gz)?$");
 
   private final Path target;
   private final Path temporaryFile;
@@ -60,13 +66,19 @@ final class ExportFile implements AutoCloseable {
     if (Files.exists(name) && !Files.isRegularFile(name)) {
       throw new InvalidInputException(name + " is not a regular file");
     }
+    if (OTHER_FORMAT.matcher(name.toString()).find()) {
+      throw new InvalidInputException(
+          "cannot write " + name + ": the format is JSON Lines; use .jsonl.gz or .jsonl");
+    }
+    OutputFiles.prepareOutput(name);
     isCompressed = name.toString().endsWith(".gz");
     try {
       target = Files.exists(name) ? name.toRealPath() : name.toAbsolutePath();
       String prefix = ".export-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
       temporaryFile = target.resolveSibling(prefix + ".partial");
       rewrittenFile = target.resolveSibling(prefix + "-2.partial");
-      channel = FileChannel.open(temporaryFile, CREATE_NEW, READ, WRITE);
+      PrivateFiles.prepareFile(temporaryFile);
+      channel = FileChannel.open(temporaryFile, READ, WRITE);
     } catch (IOException e) {
       throw new InvalidInputException(describeWriteFailure(name, e), e);
     }
@@ -121,7 +133,8 @@ final class ExportFile implements AutoCloseable {
   }
 
   private void rewriteFirstRecord(Object record) throws IOException {
-    try (FileChannel rewritten = FileChannel.open(rewrittenFile, CREATE_NEW, WRITE)) {
+    PrivateFiles.prepareFile(rewrittenFile);
+    try (FileChannel rewritten = FileChannel.open(rewrittenFile, WRITE)) {
       writeBytes(rewritten, encodeMember(List.of(record)));
       for (long position = firstMemberBytes; position < channel.size(); ) {
         position += channel.transferTo(position, channel.size() - position, rewritten);

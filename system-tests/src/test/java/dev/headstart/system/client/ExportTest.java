@@ -236,6 +236,10 @@ class ExportTest {
       assertThat(result.exitCode()).isEqualTo(2);
       assertThat(result.errors()).contains("Retention has removed", "--allow-missing");
 
+      ExternalPrograms.Result emptyMatch = runExport(cluster, from, "--match=", file.toString());
+      assertThat(emptyMatch.exitCode()).isEqualTo(2);
+      assertThat(emptyMatch.errors()).contains("--match must not be empty");
+
       try (CommandProcess waiting =
           CommandProcess.start(
               directory.resolve("waiting.log"),
