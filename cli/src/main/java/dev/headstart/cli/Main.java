@@ -58,52 +58,40 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT,
     subcommands = {
-      // Whole cluster on one machine.
-      DemoCommand.class,
-      LocalCommand.class,
-
-      // Nodes.
-      BrokerCommand.class,
+      // CommandGroup arranges these in the help text.
       AgentNodeCommand.class,
-      WorkerNodeCommand.class,
-      FunctionCommand.class,
-
-      // Clients.
-      ProduceCommand.class,
-      ConsumeCommand.class,
-      ExportCommand.class,
-      StatusCommand.class,
-      ReplayCommand.class,
-      MergeReplayCommand.class,
-      RecordCommand.class,
-      ReportCommand.class,
-
-      // Traces and simulation.
-      GenerateCommand.class,
-      SimulateCommand.class,
-      CompareCommand.class,
-      EvaluateCommand.class,
-      SearchCommand.class,
-      BacktestCommand.class,
-      CalibrateCommand.class,
-
-      // Run-time settings.
-      SettingsCommand.class,
-
-      // Membership and recovery.
-      BrokersCommand.class,
       AgentsCommand.class,
-      ShardsCommand.class,
-      ClockCommand.class,
-      RecoverCommand.class,
+      BacktestCommand.class,
       BackupCommand.class,
-      RestoreCommand.class,
-      UpgradeCommand.class,
-
-      // Deployment.
-      PlanCommand.class,
-      CredentialsCommand.class,
+      BrokerCommand.class,
+      BrokersCommand.class,
+      CalibrateCommand.class,
+      ClockCommand.class,
       CommandLine.HelpCommand.class,
+      CompareCommand.class,
+      ConsumeCommand.class,
+      CredentialsCommand.class,
+      DemoCommand.class,
+      EvaluateCommand.class,
+      ExportCommand.class,
+      FunctionCommand.class,
+      GenerateCommand.class,
+      LocalCommand.class,
+      MergeReplayCommand.class,
+      PlanCommand.class,
+      ProduceCommand.class,
+      RecordCommand.class,
+      RecoverCommand.class,
+      ReplayCommand.class,
+      ReportCommand.class,
+      RestoreCommand.class,
+      SearchCommand.class,
+      SettingsCommand.class,
+      ShardsCommand.class,
+      SimulateCommand.class,
+      StatusCommand.class,
+      UpgradeCommand.class,
+      WorkerNodeCommand.class,
     })
 public final class Main {
   private Main() {}
@@ -121,7 +109,9 @@ public final class Main {
   }
 
   public static CommandLine createCommandLine() {
-    return createCommandLine(new Main());
+    CommandLine command = createCommandLine(new Main());
+    CommandGroup.installHelpSection(command);
+    return command;
   }
 
   /** Returns a parser for {@code command} with Headstart's value syntax and error messages. */
