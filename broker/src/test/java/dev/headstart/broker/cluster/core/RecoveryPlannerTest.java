@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.cluster.topology.Recovery;
+import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.ReplicationConfig;
@@ -101,6 +102,26 @@ class RecoveryPlannerTest {
     cluster.brokers.get(3).silenceNs = 0;
     setWaitingLog(3, EMPTY_LOG);
     assertThat(planRecovery().get(0).missingIds()).containsExactly(3);
+  }
+
+  @Test
+  void needsAMajorityOfTheThreeVotersThatTheNewestLogNames() throws IOException {
+    cluster.brokers.add(new ViewBuilder.Broker());
+    cluster.brokers.get(4).machineId = "machine-4";
+    cluster.setMemberState(4, Topology.MemberState.ACTIVE);
+    List<Integer> fiveIds = List.of(0, 1, 2, 3, 4);
+    cluster.placeGroup(SHARD, 0, fiveIds);
+    cluster.placeGroup(GroupId.CONTROL, 0, fiveIds);
+    setWaitingLog(0, createLog(3, 50));
+    List.of(3, 4)
+        .forEach(id -> setWaitingLog(id, new LogState(3, new EntryPosition(3, 49), fiveIds, true)));
+    stopBroker(1);
+    stopBroker(2);
+    assertThatThrownBy(this::planRecovery).hasMessageContaining("of which only [0, 3, 4] run");
+
+    cluster.brokers.get(1).silenceNs = 0;
+    setWaitingLog(1, EMPTY_LOG);
+    assertThat(planRecovery().get(0).missingIds()).containsExactly(1, 2);
   }
 
   @Test
