@@ -62,9 +62,7 @@ final class PlacementReadiness {
             messages.add(
                 "Zone %s holds a majority of %s, so its loss would stop them and can lose acknowledged messages. %s"
                     .formatted(
-                        zone,
-                        joinNames(groups),
-                        describeRemedy(layout, groups.get(0).replicas().size()))));
+                        zone, joinNames(groups), describeZoneRemedy(layout, groups, unzonedIds))));
     return messages;
   }
 
@@ -90,6 +88,15 @@ final class PlacementReadiness {
                     describeRemedy(layout, count)));
   }
 
+  /** No replica moves for its zone while one of its group's brokers has none. */
+  private static String describeZoneRemedy(
+      ClusterLayout layout, List<GroupView> groups, List<Integer> unzonedIds) {
+    return groups.stream()
+            .allMatch(group -> Collections.disjoint(group.getReplicaIds(), unzonedIds))
+        ? describeRemedy(layout, groups.get(0).replicas().size())
+        : "First restart brokers %s with a node.zone.".formatted(unzonedIds);
+  }
+
   private static String describeRemedy(ClusterLayout layout, int replicaCount) {
     List<BrokerView> usable =
         layout.brokers().stream()
@@ -100,7 +107,7 @@ final class PlacementReadiness {
     }
     return usable.stream().anyMatch(broker -> broker.zone() != null)
             && !ZoneSpread.canSpread(usable, replicaCount)
-        ? "The zones have too few brokers for %d replicas with at most %d in each; add brokers in other zones."
+        ? "The zones have too few running brokers for %d replicas with at most %d in each; start or add brokers in other zones."
             .formatted(replicaCount, ZoneSpread.getFaultLimit(replicaCount))
         : "Replicas move by themselves; see 'headstart brokers wait'.";
   }

@@ -29,6 +29,22 @@ class PlacementReadinessTest {
       })
   void reportsWhatIsWrongWithAGroupOnTheFirstThreeBrokers(
       String zones, String replicaCounts, String expectedPrefix) {
+    assertThat(listReasons(zones, replicaCounts))
+        .hasSize(expectedPrefix == null ? 0 : 1)
+        .allMatch(reason -> reason.startsWith(expectedPrefix));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"aa-bc,33333", "aa-,333"})
+  void asksForTheMissingZoneBeforeItPromisesMoves(String zones, String replicaCounts) {
+    assertThat(listReasons(zones, replicaCounts))
+        .last()
+        .asString()
+        .startsWith("zone_majority: Zone a holds a majority")
+        .endsWith("First restart brokers [2] with a node.zone.");
+  }
+
+  private static List<String> listReasons(String zones, String replicaCounts) {
     List<BrokerView> brokers =
         IntStream.range(0, zones.length())
             .mapToObj(
@@ -57,13 +73,8 @@ class PlacementReadinessTest {
             IntStream.range(0, 3).mapToObj(id -> new ReplicaView(id, 0, null)).toList(),
             false);
 
-    List<String> reasons =
-        PlacementReadiness.listReasons(new ClusterLayout(brokers, List.of(group))).stream()
-            .map(reason -> reason.code().getWireName() + ": " + reason.message())
-            .toList();
-
-    assertThat(reasons)
-        .hasSize(expectedPrefix == null ? 0 : 1)
-        .allMatch(reason -> reason.startsWith(expectedPrefix));
+    return PlacementReadiness.listReasons(new ClusterLayout(brokers, List.of(group))).stream()
+        .map(reason -> reason.code().getWireName() + ": " + reason.message())
+        .toList();
   }
 }
