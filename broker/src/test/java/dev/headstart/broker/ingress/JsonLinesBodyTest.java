@@ -3,7 +3,9 @@ package dev.headstart.broker.ingress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.headstart.broker.http.ApiException;
 import dev.headstart.core.codec.ByteSearch;
 import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.message.JsonLineScanner;
@@ -165,22 +167,19 @@ class JsonLinesBodyTest {
     List<String> expected = new ArrayList<>();
     List<String> expectedErrors = new ArrayList<>();
     MessageFields fields = new MessageFields();
-    // The full parser stops at an invalid line, and a new one continues after it.
-    for (int start = 0, lineNumber = 1; start < body.length; ) {
-      byte[] remainder = Arrays.copyOfRange(body, start, body.length);
-      int lastLineNumber = Integer.MAX_VALUE;
+    // A parser for each line shows that no line changes the result of another.
+    for (int start = 0, lineNumber = 1; start < body.length; lineNumber++) {
+      int end = Math.min(body.length, ByteSearch.findNewline(body, start, body.length) + 1);
+      byte[] line = Arrays.copyOfRange(body, start, end);
       try (MessageReader reader =
-          new MessageReader(remainder, lineNumber, LimitsConfig.DEFAULTS, KeyRules.CURRENT)) {
+          new MessageReader(line, lineNumber, LimitsConfig.DEFAULTS, KeyRules.CURRENT)) {
         while (reader.readMessage(fields)) {
           expected.add(describeMessage(fields, reader.getLineNumber()));
         }
       } catch (InvalidLineException e) {
         expectedErrors.add(describeError(e));
-        lastLineNumber = e.getLineNumber();
       }
-      for (; start < body.length && lineNumber <= lastLineNumber; lineNumber++) {
-        start = ByteSearch.findNewline(body, start, body.length) + 1;
-      }
+      start = end;
     }
 
     List<String> actual = new ArrayList<>();
@@ -193,6 +192,17 @@ class JsonLinesBodyTest {
         .as(new String(body, UTF_8))
         .containsExactlyElementsOf(expectedErrors);
     assertThat(actual).as(new String(body, UTF_8)).isEqualTo(expected);
+
+    JsonLinesBody strictSource = new JsonLinesBody(body, LimitsConfig.DEFAULTS, false);
+    Throwable failure =
+        catchThrowable(() -> strictSource.readMessages(KeyRules.CURRENT, (message, line) -> {}));
+    if (expectedErrors.isEmpty()) {
+      assertThat(failure).isNull();
+    } else {
+      assertThat(failure)
+          .isInstanceOf(ApiException.class)
+          .hasMessageStartingWith("line " + expectedErrors.get(0));
+    }
   }
 
   /** Some of Jackson's errors have a location, which is relative to the bytes that it was given. */
