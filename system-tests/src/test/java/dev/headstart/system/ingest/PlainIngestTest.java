@@ -51,8 +51,9 @@ class PlainIngestTest {
             .map(
                 id ->
                     (id.endsWith("500") ? "[WARN] not JSON\n" : "")
-                        + "{\"match\":\"m1\",\"id\":\"%s\",\"text\":\"göl ⚽ \\\"%s\\\"\"}"
-                            .formatted(id, id))
+                        + "{\"match\":\"m1\",\"id\":\"%s\",\"text\":\"göl ⚽ \\\"%s\\\"\",\"raw\":\"%s\"}"
+                            // The first 500 lines together exceed limits.max_body_size.
+                            .formatted(id, id, "x".repeat(Integer.parseInt(id) < 500 ? 60_000 : 0)))
             .toList());
     HeadstartConfig config =
         TestCluster.createPacedConfig()
