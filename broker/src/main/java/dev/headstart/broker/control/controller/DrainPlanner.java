@@ -11,11 +11,12 @@ import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.DrainRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -24,13 +25,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces the workers of draining agents. They stay in the autoscaler's fleet, so a burst can use
  * them, until the other agents' workers meet both targets by themselves. Until then they do not
- * count against {@code max_workers}, and nothing is suspended or terminated. Not thread-safe.
+ * count against {@code max_workers}, nothing is terminated, and nothing is suspended unless a drain
+ * is overdue. Not thread-safe.
  */
 final class DrainPlanner {
   /** The autoscaler leaves a deficit of up to this share unfilled. */
   private static final double TOLERANCE = 0.025;
 
   private static final double EPSILON = 1e-6;
+
+  /** A drain whose launches fail or hang has no end, and must not keep the whole fleet hot. */
+  private static final int OVERDUE_COLD_START_COUNT = 2;
 
   /**
    * What the controller does instead of the decision's actions.
@@ -44,6 +49,7 @@ final class DrainPlanner {
   private final int maxWorkers;
   private final List<WarmTier> tiers;
   private final ToDoubleFunction<String> workerRate;
+  private final Map<String, Long> drainStartMsByAgentId = new HashMap<>();
   private @Nullable Long shortageSinceMs;
 
   DrainPlanner(
@@ -60,6 +66,7 @@ final class DrainPlanner {
   Plan planActions(Decision decision, FleetView fleet, FleetIntent intent, long nowMs) {
     List<AgentReport> draining =
         fleet.agents().stream().filter(agent -> agent.drain().isDraining()).toList();
+    recordDrainStarts(draining, nowMs);
     Set<String> leavingIds = listWorkerIds(draining, intent, fleet);
     if (leavingIds.isEmpty()) {
       shortageSinceMs = null;
@@ -92,19 +99,21 @@ final class DrainPlanner {
         && mayAgentReturn(nowMs)) {
       return new Plan(List.of(), true, Map.of());
     }
-    Map<String, String> refusals = new TreeMap<>();
-    for (AgentReport agent : draining) {
-      if (isShort
-          && agent.drain().mode() == DrainRequest.Mode.STRICT
-          && !agent.workers().isEmpty()) {
-        refusals.put(
-            agent.agentId(),
-            "the other agents would have to start %d more workers, and have %d free slots"
-                .formatted(missingCount, freeCount));
-      }
-    }
-    if (!refusals.isEmpty()) {
-      return new Plan(List.of(), true, refusals);
+    // The earlier drains may fit without the latest one, which the next decision shows.
+    Optional<String> refusedId =
+        draining.stream()
+            .filter(agent -> agent.drain().mode() == DrainRequest.Mode.STRICT)
+            .filter(agent -> !agent.workers().isEmpty())
+            .map(AgentReport::agentId)
+            .max(Comparator.comparingLong(id -> drainStartMsByAgentId.getOrDefault(id, nowMs)));
+    if (isShort && refusedId.isPresent()) {
+      return new Plan(
+          List.of(),
+          true,
+          Map.of(
+              refusedId.get(),
+              "the other agents would have to start %d more workers, and have %d free slots"
+                  .formatted(missingCount, freeCount)));
     }
 
     String reason =
@@ -132,8 +141,61 @@ final class DrainPlanner {
       actions.add(
           new PoolAction(
               PoolAction.Type.TERMINATE, leavingIds.size(), List.copyOf(leavingIds), reason));
+    } else if (resumeIds.isEmpty() && isOverdue(decision, nowMs)) {
+      actions.addAll(selectSuspensions(decision, staying));
     }
     return new Plan(actions, true, Map.of());
+  }
+
+  private void recordDrainStarts(List<AgentReport> draining, long nowMs) {
+    List<String> agentIds =
+        draining.stream()
+            .filter(agent -> !agent.workers().isEmpty())
+            .map(AgentReport::agentId)
+            .toList();
+    drainStartMsByAgentId.keySet().retainAll(agentIds);
+    agentIds.forEach(agentId -> drainStartMsByAgentId.putIfAbsent(agentId, nowMs));
+  }
+
+  private boolean isOverdue(Decision decision, long nowMs) {
+    long timeoutMs = OVERDUE_COLD_START_COUNT * decision.inputs().coldStartMs();
+    return drainStartMsByAgentId.values().stream().anyMatch(startMs -> nowMs - startMs > timeoutMs);
+  }
+
+  /** Returns the decision's suspensions, without those that {@link #selectResumes} would undo. */
+  private List<PoolAction> selectSuspensions(Decision decision, List<PoolWorker> staying) {
+    List<PoolWorker> hot = listHotWorkers(staying);
+    List<PoolAction> suspensions = new ArrayList<>();
+    for (PoolAction action : decision.actions()) {
+      if (action.type() != PoolAction.Type.SUSPEND) {
+        continue;
+      }
+      List<String> workerIds = new ArrayList<>();
+      for (String workerId : action.workerIds()) {
+        List<PoolWorker> remaining =
+            hot.stream().filter(worker -> !worker.id().equals(workerId)).toList();
+        if (remaining.size() == hot.size()
+            || meetsHotTarget(decision, remaining.size(), sumRates(remaining))) {
+          workerIds.add(workerId);
+          hot = remaining;
+        }
+      }
+      suspensions.add(
+          new PoolAction(
+              action.type(), workerIds.size(), workerIds, action.reason(), action.tier()));
+    }
+    return suspensions;
+  }
+
+  private static boolean meetsHotTarget(Decision decision, int hotCount, double hotCapacity) {
+    return hotCount >= decision.minHotWorkers()
+        && hotCapacity >= decision.inputs().targetHotCapacity() - EPSILON;
+  }
+
+  private static List<PoolWorker> listHotWorkers(List<PoolWorker> workers) {
+    return workers.stream()
+        .filter(worker -> worker.state() == PoolState.HOT || worker.state() == PoolState.RESUMING)
+        .toList();
   }
 
   private static Set<String> listWorkerIds(
@@ -176,21 +238,17 @@ final class DrainPlanner {
 
   /** A stopping agent may not outlast a cold start, so workers that are starting do not count. */
   private List<String> selectResumes(Decision decision, List<PoolWorker> staying) {
-    List<PoolWorker> hot =
-        staying.stream()
-            .filter(
-                worker -> worker.state() == PoolState.HOT || worker.state() == PoolState.RESUMING)
-            .toList();
-    double missingCapacity = decision.inputs().targetHotCapacity() - sumRates(hot);
+    List<PoolWorker> hot = listHotWorkers(staying);
+    double hotCapacity = sumRates(hot);
     List<String> workerIds = new ArrayList<>();
     for (PoolWorker worker :
         staying.stream()
             .filter(warm -> warm.state() == PoolState.WARM || warm.state() == PoolState.SUSPENDING)
             .sorted(Comparator.comparingInt(warm -> warm.findTierIndex(tiers)))
             .toList()) {
-      if (missingCapacity > EPSILON || hot.size() + workerIds.size() < decision.minHotWorkers()) {
+      if (!meetsHotTarget(decision, hot.size() + workerIds.size(), hotCapacity)) {
         workerIds.add(worker.id());
-        missingCapacity -= workerRate.applyAsDouble(worker.id());
+        hotCapacity += workerRate.applyAsDouble(worker.id());
       }
     }
     return workerIds;

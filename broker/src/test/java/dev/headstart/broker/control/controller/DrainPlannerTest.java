@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.DrainRequest;
 import dev.headstart.core.control.WorkerTarget;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -183,6 +184,62 @@ class DrainPlannerTest {
     harness.launchesPending = false;
     harness.advanceTime(1000);
     assertThat(countWorkers("a")).isZero();
+  }
+
+  @Test
+  void refusedDrainDoesNotEndAnEarlierOne() {
+    harness.launchesPending = true;
+    harness.drains.put("b", STRICT);
+    harness.advanceTime(2000);
+
+    harness.drains.put("a", STRICT);
+    harness.advanceTime(10_000);
+    assertThat(harness.drains.get("a").refusal()).isNotNull();
+    assertThat(harness.drains.get("b")).isEqualTo(STRICT);
+
+    harness.launchesPending = false;
+    harness.advanceTime(1000);
+    assertThat(countWorkers("b")).isZero();
+  }
+
+  @Test
+  void drainWhoseLaunchesFailDoesNotKeepTheFleetHotAfterABurst() {
+    int quietHotCount = harness.update.workers().hot();
+    int leavingCount = countWorkers("a");
+    harness.refusingAgents.addAll(List.of("b", "c"));
+    harness.drains.put("a", STRICT);
+    harness.offeredPerInterval = 2500;
+    harness.advanceTime(5000);
+    assertThat(harness.update.workers().warm()).isZero();
+
+    harness.offeredPerInterval = 250;
+    harness.advanceTime(600_000);
+    long resumeCount = harness.state.fleet().resumes();
+    harness.advanceTime(60_000);
+
+    assertThat(harness.update.workers().hot()).isBetween(quietHotCount, 2 * quietHotCount);
+    assertThat(harness.state.fleet().resumes()).isEqualTo(resumeCount);
+    assertThat(countWorkers("a")).isEqualTo(leavingCount);
+
+    harness.refusingAgents.clear();
+    harness.advanceTime(1000);
+    assertThat(countWorkers("a")).isZero();
+  }
+
+  @Test
+  void replacementsStayInTheZoneOfTheDrainingAgent() {
+    harness = new ControllerHarness(ControllerHarness.CONFIG);
+    harness.reportingAgents.add("a2");
+    harness.reportingAgents.forEach(id -> harness.zonesByAgent.put(id, id.substring(0, 1)));
+    harness.electController();
+    harness.advanceTime(120_000);
+    int zoneCount = countWorkers("a") + countWorkers("a2");
+
+    harness.drains.put("a", STRICT);
+    harness.advanceTime(1000);
+
+    assertThat(countWorkers("a")).isZero();
+    assertThat(countWorkers("a2")).isEqualTo(zoneCount);
   }
 
   private static ControllerHarness startFleet(HeadstartConfig config) {
