@@ -78,7 +78,7 @@ public final class AgentsCommand {
                 + id
                 + " still has "
                 + describeWorkers(agent)
-                + ". The drain continues");
+                + ". The drain continues. 'headstart status' shows whether launches are failing");
       } else if (!describeWorkers(agent).equals(printed)) {
         printed = describeWorkers(agent);
         System.out.println("Waiting for the replacements of " + printed);

@@ -48,6 +48,11 @@ public final class UpgradeCommand {
     }
     if (status.isFinalized()) {
       System.out.println("There is nothing to finalize.");
+    } else if (status.isFinalizing()) {
+      System.out.printf(
+          "Version %d is being finalized, so the previous release can no longer start.%n",
+          status.targetVersion());
+      status.obstacles().forEach(obstacle -> System.out.println("  " + obstacle));
     } else if (status.obstacles().isEmpty()) {
       System.out.printf(
           "Every node supports version %d. Run 'headstart upgrade finalize' to switch to it.%n",

@@ -63,6 +63,13 @@ public record UpgradeStatus(
         agents);
   }
 
+  /** Returns whether a finalization has begun and not ended, which already rules out a rollback. */
+  public boolean isFinalizing() {
+    return brokers.stream()
+        .map(Broker::version)
+        .anyMatch(version -> version != null && version.required() > clusterVersion);
+  }
+
   public boolean isFinalized() {
     return clusterVersion >= targetVersion;
   }

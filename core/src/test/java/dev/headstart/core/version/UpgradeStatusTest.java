@@ -45,6 +45,21 @@ class UpgradeStatusTest {
         .isTrue();
   }
 
+  @Test
+  void showsAFinalizationThatWaitsForAFailedBroker() {
+    UpgradeStatus.Broker failed = new UpgradeStatus.Broker(1, null, null);
+    UpgradeStatus.Broker finalizing = new UpgradeStatus.Broker(0, NEW, new ClusterVersion(4, 5));
+
+    assertThat(UpgradeStatus.fromNodes(List.of(finalizing, failed), List.of()).isFinalizing())
+        .isTrue();
+    for (int version : List.of(4, 5)) {
+      assertThat(
+              UpgradeStatus.fromNodes(List.of(createBroker(0, NEW, version), failed), List.of())
+                  .isFinalizing())
+          .isFalse();
+    }
+  }
+
   private static UpgradeStatus.Broker createBroker(int id, VersionRange supported, int version) {
     return new UpgradeStatus.Broker(id, supported, ClusterVersion.of(version));
   }
