@@ -1,5 +1,6 @@
 package dev.headstart.core.control;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record DrainRequest(Mode mode, @Nullable String refusal) {
   public static final DrainRequest NONE = new DrainRequest(Mode.NONE, null);
+
+  /**
+   * The controller repeats its command at this interval during a forced drain, so that a stopping
+   * agent can detect that there is no controller to wait for.
+   */
+  public static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(3);
 
   /** What happens to the workers for which the other agents have no slots. */
   public enum Mode {

@@ -46,7 +46,6 @@ public final class Agent implements AutoCloseable {
   private final HistoryFile history;
   private final AgentCore core;
   private final CountDownLatch drainEnded = new CountDownLatch(1);
-  private volatile boolean isStopping;
 
   private Agent(HeadstartConfig config, ResourceStack resources) throws IOException {
     this.resources = resources;
@@ -111,7 +110,7 @@ public final class Agent implements AutoCloseable {
 
   /**
    * Has the controller replace the workers elsewhere. Blocks until none is left, most brokers are
-   * unreachable, or {@code timeout} has passed.
+   * unreachable, the controller is silent, or {@code timeout} has passed.
    */
   public void drainWorkers(Duration timeout) throws InterruptedException {
     if (timeout.isZero()) {
@@ -119,7 +118,6 @@ public final class Agent implements AutoCloseable {
     }
     LOG.info("Stopping once the workers are replaced, or after {} s", timeout.toSeconds());
     events.submit(core::beginStop);
-    isStopping = true;
     if (!drainEnded.await(timeout.toMillis(), MILLISECONDS)) {
       LOG.warn("Terminating the workers that were not replaced within agent.stop_timeout");
     }
@@ -155,7 +153,7 @@ public final class Agent implements AutoCloseable {
     }
     core.runCycle(nowMs);
     history.flush();
-    if (isStopping && !(core.hasWorkers() && brokers.hasResponsiveMajority())) {
+    if (core.isReadyToStop(brokers.hasResponsiveMajority(), nowMs)) {
       drainEnded.countDown();
     }
   }

@@ -43,6 +43,8 @@ public final class AgentCore {
   /** A broker refuses each report of a duplicate agent, so a few reports without one clear it. */
   private static final long REFUSAL_TIMEOUT_MS = 3 * AgentReport.INTERVAL.toMillis();
 
+  private static final long CONTROLLER_TIMEOUT_MS = 5 * DrainRequest.HEARTBEAT_INTERVAL.toMillis();
+
   private final AgentSettings settings;
   private final int slotCount;
   private final FenceStore fenceStore;
@@ -79,6 +81,7 @@ public final class AgentCore {
   private boolean started;
   private DrainRequest drain = DrainRequest.NONE;
   private boolean isStopping;
+  private long controllerDeadlineMs;
   private boolean hasLoggedForeignInstance;
 
   /** {@code allBrokers} sends a report to every connected broker. */
@@ -112,6 +115,7 @@ public final class AgentCore {
   /** Handles {@code command} as {@link AgentCommand} specifies, and replies to {@code sender}. */
   public void onCommand(AgentCommand command, Consumer<AgentReport> sender, long nowMs) {
     detectPause(nowMs);
+    controllerDeadlineMs = nowMs + CONTROLLER_TIMEOUT_MS;
     // A controller assigns no worker before the agent has accepted its epoch, so the first command
     // to an agent without a fence lists only workers that another data directory had launched.
     LogPosition previousPosition =
@@ -167,10 +171,12 @@ public final class AgentCore {
   void beginStop(long nowMs) {
     onDrainRequest(new DrainRequest(DrainRequest.Mode.FORCED, null), nowMs);
     isStopping = true;
+    controllerDeadlineMs = nowMs + CONTROLLER_TIMEOUT_MS;
   }
 
-  boolean hasWorkers() {
-    return !workers.isEmpty();
+  /** Returns whether a stopping agent has no worker left, or no controller to replace them. */
+  boolean isReadyToStop(boolean hasBrokerMajority, long nowMs) {
+    return isStopping && (workers.isEmpty() || !hasBrokerMajority || nowMs >= controllerDeadlineMs);
   }
 
   /** Records that most brokers are unreachable, and so could not refuse this agent. */

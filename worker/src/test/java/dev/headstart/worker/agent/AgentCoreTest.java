@@ -223,6 +223,24 @@ class AgentCoreTest implements FenceStore {
   }
 
   @Test
+  void stoppingAgentWaitsOnlyWhileAControllerSendsCommands() {
+    startHotWorker();
+    assertStateAfter(60_000, WorkerState.HOT);
+    assertThat(core.isReadyToStop(/* hasBrokerMajority= */ false, nowMs)).isFalse();
+
+    core.beginStop(nowMs);
+    assertThat(core.isReadyToStop(/* hasBrokerMajority= */ false, nowMs)).isTrue();
+    for (int count = 0; count < 5; count++) {
+      assertStateAfter(14_000, WorkerState.HOT);
+      assertThat(core.isReadyToStop(/* hasBrokerMajority= */ true, nowMs)).isFalse();
+      sendCommand(1, 1, HOT);
+    }
+
+    assertStateAfter(15_000, WorkerState.HOT);
+    assertThat(core.isReadyToStop(/* hasBrokerMajority= */ true, nowMs)).isTrue();
+  }
+
+  @Test
   void keepsHotWorkersAfterItsOwnPause() {
     startHotWorker();
     nowMs += 300_000;

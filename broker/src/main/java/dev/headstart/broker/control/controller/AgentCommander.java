@@ -6,6 +6,7 @@ import dev.headstart.broker.control.state.WorkerAssignment;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.DrainRequest;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.control.WorkerIntent;
@@ -56,6 +57,7 @@ final class AgentCommander {
   private LogPosition position;
   private long nextAbandonedSendMs = Long.MIN_VALUE;
 
+  private long nextDrainHeartbeatMs = Long.MIN_VALUE;
   private @Nullable Long reconcileMs;
   private ClusterStatus.@Nullable FanOut lastFanOut;
   private ClusterStatus.@Nullable FanOut largestFanOut;
@@ -120,6 +122,7 @@ final class AgentCommander {
     sentAtMs.values().removeIf(timeMs -> nowMs - timeMs >= RESEND_INTERVAL_MS);
     agents.getReachableReports(nowMs).forEach(report -> resendIfOutdated(report, nowMs));
     announceAbandonedWorkers(nowMs);
+    sendDrainHeartbeats(nowMs);
     if (reconcileMs == null && reconciliation.isFinished(DELIVERY_TIMEOUT_MS, nowMs)) {
       reconcileMs = reconciliation.getResult().durationMs();
       LOG.info(
@@ -193,6 +196,16 @@ final class AgentCommander {
             intentsByAgent.getOrDefault(agentId, List.of()),
             tiers,
             listAbandonedWorkers()));
+  }
+
+  private void sendDrainHeartbeats(long nowMs) {
+    if (nowMs >= nextDrainHeartbeatMs) {
+      nextDrainHeartbeatMs = nowMs + DrainRequest.HEARTBEAT_INTERVAL.toMillis();
+      agents.getReachableReports(nowMs).stream()
+          .filter(report -> report.drain().mode() == DrainRequest.Mode.FORCED)
+          .filter(report -> !report.workers().isEmpty())
+          .forEach(report -> sendCommand(report.agentId(), nowMs));
+    }
   }
 
   /** The other agents' intents may not change for a long time, so nothing else would tell them. */

@@ -3,6 +3,7 @@ package dev.headstart.broker.control.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.DrainRequest;
 import dev.headstart.core.control.WorkerTarget;
 import java.util.List;
@@ -184,6 +185,19 @@ class DrainPlannerTest {
     harness.launchesPending = false;
     harness.advanceTime(1000);
     assertThat(countWorkers("a")).isZero();
+  }
+
+  @Test
+  void stoppingAgentGetsCommandsWhileItsReplacementsStart() {
+    harness.launchesPending = true;
+    harness.drains.put("a", FORCED);
+    harness.advanceTime(2000);
+
+    for (int count = 0; count < 20; count++) {
+      AgentCommand previous = harness.commands.get("a");
+      harness.advanceTime(DrainRequest.HEARTBEAT_INTERVAL.toMillis());
+      assertThat(harness.commands.get("a")).isNotSameAs(previous);
+    }
   }
 
   @Test
