@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 /** Every broker is killed and started again, while the agent keeps running. */
 @Tag("long")
 class AllBrokersRestartTest {
+  private static final int MAX_LEARNING_ATTEMPT_COUNT = 3;
+
   @Test
   void agentAcceptsRecreatedBrokers() throws Exception {
     try (TestCluster cluster = TestCluster.start("recreated", TestCluster.createPacedConfig())) {
@@ -44,9 +46,7 @@ class AllBrokersRestartTest {
             .with("autoscaler.cold_start", "115s")
             .with("autoscaler.min_workers", "2");
     try (TestCluster cluster = TestCluster.start("restarted", config)) {
-      // A suspension is committed with a checkpoint, which follows the measured cold starts.
-      ClusterStatus before =
-          cluster.waitForStatus("a worker is suspended", status -> status.workers().warm() > 0);
+      ClusterStatus before = waitForLearnedColdStart(cluster);
       ScalingDecision expected = fetchLastDecision(cluster);
 
       cluster.getNodes().getBrokers().forEach(NodeProcess::kill);
@@ -73,6 +73,33 @@ class AllBrokersRestartTest {
           .isLessThanOrEqualTo(decayedMs + 1)
           .isLessThan(115_000);
     }
+  }
+
+  /**
+   * A controller learns nothing from the launches that span its pause or its election, which a busy
+   * machine causes. The fleet is then launched again.
+   */
+  private static ClusterStatus waitForLearnedColdStart(TestCluster cluster) throws Exception {
+    long previousColdStartCount = 0;
+    for (int attempt = 0; attempt < MAX_LEARNING_ATTEMPT_COUNT; attempt++) {
+      long minColdStartCount = previousColdStartCount + 1;
+      // A suspension is committed with a checkpoint, which follows the measured cold starts.
+      ClusterStatus status =
+          cluster.waitForStatus(
+              "a new worker is suspended",
+              current ->
+                  current.fleet().coldStarts() >= minColdStartCount
+                      && current.fleet().reserveComplete()
+                      && current.workers().warm() > 0);
+      if (fetchLastDecision(cluster).inputs().get("cold_start_ms") < 115_000) {
+        return status;
+      }
+      previousColdStartCount = status.fleet().coldStarts();
+      cluster.getNodes().getAgent().kill();
+      cluster.startStoppedNodes();
+    }
+    throw new AssertionError(
+        "no cold start was learned from " + previousColdStartCount + " launches");
   }
 
   private static ScalingDecision fetchLastDecision(TestCluster cluster) throws IOException {

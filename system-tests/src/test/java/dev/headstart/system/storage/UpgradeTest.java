@@ -97,13 +97,30 @@ class UpgradeTest {
                     .filter(
                         bytes -> Arrays.equals(Arrays.copyOf(bytes, expected.length), expected)));
       }
+      for (URI brokerUrl : cluster.getNodes().getUrls()) {
+        sendRequest(
+            brokerUrl,
+            "POST",
+            "/v1/messages",
+            "{\"match\":\"m9\",\"text\":\"keyed\"}",
+            Map.of("Idempotency-Key", "after-upgrade"));
+      }
+      sendRequest(url, "POST", "/v1/messages", "{\"match\":\"m9\",\"text\":\"marker\"}");
+      TestCluster.waitUntil(
+          "the key's last message is scored",
+          () -> readScores(url).stream().anyMatch(line -> line.contains("marker")));
+      assertThat(readScores(url))
+          .as("idempotency keys need no finalization")
+          .filteredOn(line -> line.contains("keyed"))
+          .hasSize(1);
+
       if (release.equals("0.4")) {
         NodeProcess.stopAll(List.of(cluster.getBroker(2)), Duration.ofSeconds(30));
         FileTrees.deleteRecursively(cluster.getBroker(2).getDataDirectory());
         cluster.startStoppedNodes();
         assertThat(readScores(cluster.getUrl(2)))
             .as("the output of a broker that has learned the shard count from its peers")
-            .hasSize(91)
+            .hasSize(93)
             .containsAll(expectedLines);
       }
     }
@@ -138,11 +155,18 @@ class UpgradeTest {
   }
 
   private String sendRequest(URI url, String method, String path, String body) throws Exception {
-    HttpRequest request =
+    return sendRequest(url, method, path, body, Map.of());
+  }
+
+  private String sendRequest(
+      URI url, String method, String path, String body, Map<String, String> headers)
+      throws Exception {
+    HttpRequest.Builder builder =
         HttpRequest.newBuilder(url.resolve(path))
             .version(HttpClient.Version.HTTP_1_1)
-            .method(method, HttpRequest.BodyPublishers.ofString(body))
-            .build();
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    headers.forEach(builder::header);
+    HttpRequest request = builder.build();
     HttpResponse<String> response =
         TestCluster.waitForValue(
             method + " " + path + " gets a final answer",
