@@ -474,6 +474,18 @@ class MatchRoutesTest {
   }
 
   @Test
+  void recomputesTheLatestSumsAfterALoss() throws Exception {
+    String target = "/v1/matches/m1/latest";
+    series.openSecond = 130;
+    assertThat(server.sendGet(target).body()).contains("\"end_ms\":130000");
+
+    series.openSecond = 120;
+    assertThat(server.sendGet(target).body()).contains("\"end_ms\":130000");
+    shards.timelineId = "second";
+    assertThat(server.sendGet(target).body()).contains("\"end_ms\":120000");
+  }
+
+  @Test
   void variesByTokenAlsoForABrowser() throws Exception {
     HeadstartConfig config =
         HeadstartConfig.DEFAULTS.with("security.allowed_origins", "[\"https://tv.example\"]");
