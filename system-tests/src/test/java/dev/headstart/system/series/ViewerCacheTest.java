@@ -2,6 +2,7 @@ package dev.headstart.system.series;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.headstart.cli.credentials.CredentialsGenerator;
 import dev.headstart.cli.local.LoopbackPorts;
 import dev.headstart.client.HeadstartClient;
@@ -12,6 +13,8 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.message.LatestSums;
 import dev.headstart.system.ExternalPrograms;
 import dev.headstart.system.TestCluster;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -25,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -47,7 +51,7 @@ class ViewerCacheTest {
     try (TestCluster cluster = TestCluster.start("viewers", TestCluster.createPacedConfig());
         ExternalPrograms programs = new ExternalPrograms(directory)) {
       String range = sendMessage(cluster);
-      startCache(programs, cluster, UnaryOperator.identity());
+      startCache(programs, cluster.getUrl(0).getPort(), UnaryOperator.identity());
       for (int viewerCount : List.of(4, 400)) {
         long startNs = System.nanoTime();
         double previousCount = cluster.sumMetric("headstart_http_responses_total");
@@ -73,6 +77,18 @@ class ViewerCacheTest {
       assertThat(sendGet(range, "If-None-Match", entityTag).statusCode()).isEqualTo(304);
       assertThat(sendGet(range, "Accept", "text/event-stream").body()).contains("data: ");
       assertThat(sendGet("/v1/matches/m1/series").statusCode()).isEqualTo(403);
+      String futureRange = "/v1/matches/m1/series?to_ms=" + Long.MAX_VALUE;
+      for (String suffix : List.of("", "&follow=false")) {
+        // The request's timeout ends with the headers, and a live series never ends.
+        assertThat(
+                http.sendAsync(
+                        createRequest(futureRange + suffix), HttpResponse.BodyHandlers.ofString())
+                    .thenApply(HttpResponse::body))
+            .succeedsWithin(TestCluster.TIMEOUT)
+            .asString()
+            .contains("\"count\":1,");
+      }
+      assertThat(sendGet(futureRange + "&follow=true").statusCode()).isEqualTo(400);
 
       cluster.getBroker(0).kill();
       long killedMs = System.currentTimeMillis();
@@ -105,7 +121,7 @@ class ViewerCacheTest {
         try (ExternalPrograms programs = new ExternalPrograms(directory)) {
           startCache(
               programs,
-              cluster,
+              cluster.getUrl(0).getPort(),
               text ->
                   text.replace("http://brokers", "https://brokers")
                       .replace("proxy_cache_key", keyPrefix + "proxy_cache_key"));
@@ -121,6 +137,46 @@ class ViewerCacheTest {
           }
         }
       }
+    }
+  }
+
+  /** A broker answers 503 to a tenant at its share of a limit, and to all during an election. */
+  @Test
+  void aRefusalDoesNotAffectOtherViewers() throws Exception {
+    int firstPort = LoopbackPorts.findFirstPort(3);
+    List<HttpServer> brokers = new ArrayList<>();
+    AtomicReference<String> refusedMatch = new AtomicReference<>("m2");
+    try (ExternalPrograms programs = new ExternalPrograms(directory)) {
+      for (int index = 0; index < 3; index++) {
+        HttpServer broker =
+            HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), firstPort + index), 0);
+        brokers.add(broker);
+        broker.createContext(
+            "/",
+            exchange -> {
+              boolean isRefused = exchange.getRequestURI().getPath().contains(refusedMatch.get());
+              exchange
+                  .getResponseHeaders()
+                  .add("Cache-Control", isRefused ? "no-store" : "max-age=1");
+              exchange.sendResponseHeaders(isRefused ? 503 : 200, -1);
+              exchange.close();
+            });
+        broker.start();
+      }
+      startCache(programs, firstPort, UnaryOperator.identity());
+
+      for (int index = 0; index < 3; index++) {
+        assertThat(sendGet("/v1/matches/m2/latest").statusCode()).isEqualTo(503);
+      }
+      assertThat(sendGet(LATEST).statusCode()).isEqualTo(200);
+
+      refusedMatch.set("m1");
+      TestCluster.waitUntil(
+          "the cache serves its previous answer",
+          () -> sendGet(LATEST).headers().allValues("X-Cache").contains("STALE"));
+    } finally {
+      brokers.forEach(broker -> broker.stop(0));
     }
   }
 
@@ -140,12 +196,11 @@ class ViewerCacheTest {
   }
 
   private void startCache(
-      ExternalPrograms programs, TestCluster cluster, UnaryOperator<String> edit) throws Exception {
+      ExternalPrograms programs, int firstBrokerPort, UnaryOperator<String> edit) throws Exception {
     cachePort = LoopbackPorts.findFirstPort(1);
     Path prefix = Files.createTempDirectory(directory, "nginx");
     Path file = prefix.resolve("nginx.conf");
-    Files.writeString(
-        file, edit.apply(ExampleCache.readConfiguration(cachePort, cluster.getUrl(0).getPort())));
+    Files.writeString(file, edit.apply(ExampleCache.readConfiguration(cachePort, firstBrokerPort)));
     programs.startProcess(
         "nginx", Map.of(), List.of("nginx", "-p", prefix.toString(), "-c", file.toString()));
     TestCluster.waitUntil("nginx listens", () -> ExampleCache.isListening(cachePort));
