@@ -68,3 +68,4 @@ The first series left three questions that one machine cannot answer, because tw
 4. With a complete audit, does 3,000,000/s hold through three runs of each fault, partitions included?
 5. Were the entries in flight the limit at 6,000,000/s and with Zipf keys, as [the thread figures suggest](score-window.md)?
 6. Does the corrected admission window admit 3,000,000/s on 400 `paced` workers?
+7. Does a leader that hands over when it is denied the CPU hold the contract, and what does a zone's loss cost at this rate?

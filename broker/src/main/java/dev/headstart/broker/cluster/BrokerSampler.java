@@ -30,6 +30,7 @@ public final class BrokerSampler {
   private final ReplicaHost replicas;
   private final BrokerDisk disk;
   private final InternalPortProbe probe;
+  private final IntSupplier starvedPercent;
   private final Supplier<ClusterView> view;
   private final Map<GroupId.Kind, IntSupplier> reachableCounts = new ConcurrentHashMap<>();
   private volatile Supplier<List<ShardStatistics>> shardStatistics = List::of;
@@ -43,8 +44,10 @@ public final class BrokerSampler {
       ReplicaHost replicas,
       BrokerDisk disk,
       InternalPortProbe probe,
+      IntSupplier starvedPercent,
       Supplier<ClusterView> view) {
     this.probe = probe;
+    this.starvedPercent = starvedPercent;
     this.view = view;
     this.machineId = machineId;
     this.config = config;
@@ -92,6 +95,7 @@ public final class BrokerSampler {
             NANOSECONDS.toMillis(nowNs - measurement.sinceNs()),
             leadershipVeto.get().or(view.get()::findInternalPortProblem).orElse(null),
             replicas.getNodes().stream().anyMatch(node -> node.wasSlowWithin(SLOW_BROKER_PERIOD)),
+            starvedPercent.getAsInt(),
             counts,
             highestEpoch.getAsLong(),
             burstExpected.getAsBoolean(),

@@ -107,7 +107,14 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
     rpc.registerHandler(ClusterMethods.MEASURE_DISK, (sender, unused) -> disk.measureUsage());
     portProbe = resources.add(new InternalPortProbe(rpc));
     sampler =
-        new BrokerSampler(rpc::getMachineId, config, replicas, disk, portProbe, this::getView);
+        new BrokerSampler(
+            rpc::getMachineId,
+            config,
+            replicas,
+            disk,
+            portProbe,
+            resources.add(CpuStarvationMeter.start())::getPercent,
+            this::getView);
     loop =
         resources.add(
             new ClusterLoop(core, view, rpc, replicas, sampler, disk, runtime.getPromises()));

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskStateAgeMs how long {@code disk} has had its present value
  * @param leadershipVeto why the broker must lead nothing; null if it may lead
  * @param slow whether it has recently resigned because it was slower than its followers
+ * @param starvedPercent the share of the last second in which it was denied the CPU
  * @param reachableCounts for each kind of group, how many of the nodes that its leader works with
  *     the broker reaches: workers for a shard or lane, agents for the control group
  * @param highestEpoch the highest controller epoch that the broker or its agents have seen
@@ -24,11 +25,15 @@ public record BrokerHealth(
     long diskStateAgeMs,
     @Nullable String leadershipVeto,
     boolean slow,
+    int starvedPercent,
     Map<GroupId.Kind, Integer> reachableCounts,
     long highestEpoch,
     boolean burstExpected,
     Set<Integer> silentPortIds,
     List<String> lostDataDirectories) {
+  private static final int MIN_STARVED_PERCENT = 40;
+  private static final int MIN_STARVATION_RATIO = 4;
+
   /** The state of the data directory's file system. */
   public enum DiskState {
     WRITABLE,
@@ -57,6 +62,12 @@ public record BrokerHealth(
     }
     int ownCount = reachableCounts.getOrDefault(kind, 0);
     int otherCount = other.reachableCounts.getOrDefault(kind, 0);
+    if (kind != GroupId.Kind.CONTROL
+        && starvedPercent
+            >= Math.max(MIN_STARVED_PERCENT, MIN_STARVATION_RATIO * other.starvedPercent)
+        && 2L * otherCount >= ownCount) {
+      return Optional.of("it was denied the CPU for " + starvedPercent + "% of the last second");
+    }
     return 2L * ownCount < otherCount
         ? Optional.of(
             "it reaches %d of %d %s"

@@ -16,6 +16,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MovePlannerTest {
@@ -84,6 +85,18 @@ class MovePlannerTest {
         .containsExactly(
             new Move(GroupId.CONTROL, 1, Move.Kind.LEADERSHIP, 0, 1, "it reaches 1 of 3 agents"),
             new Move(SHARD, 1, Move.Kind.LEADERSHIP, 0, 2, "it reaches 0 of 9 workers"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"75, 60, 5, 2", "40, 10, 40, 1", "39, 0, 0,", "75, 30, 60,"})
+  void aStarvedLeaderHandsOverItsShardOnlyToAFarFitterReplica(
+      int own, int second, int third, Integer expectedId) {
+    cluster = new ViewBuilder(3, 1);
+    cluster.brokers.get(0).starvedPercent = own;
+    cluster.brokers.get(1).starvedPercent = second;
+    cluster.brokers.get(2).starvedPercent = third;
+
+    assertThat(planHandovers()).map(Move::toId).isEqualTo(Stream.ofNullable(expectedId).toList());
   }
 
   @Test

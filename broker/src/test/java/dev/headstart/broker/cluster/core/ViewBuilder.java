@@ -33,6 +33,7 @@ final class ViewBuilder {
   /** What one broker reports. */
   static final class Broker {
     final Map<GroupId, ReplicaReport> replicas = new HashMap<>();
+    int starvedPercent;
     final Map<GroupId.Kind, Integer> reachableCounts = new HashMap<>();
     String machineId;
     String zone;
@@ -122,6 +123,7 @@ final class ViewBuilder {
               broker.diskStateAgeMs,
               broker.leadershipVeto,
               broker.slow,
+              broker.starvedPercent,
               broker.reachableCounts,
               broker.highestEpoch,
               broker.burstExpected,

@@ -44,7 +44,16 @@ final class SimulatedBroker {
   private static final long START_TIME_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
   private static final BrokerHealth HEALTH =
       new BrokerHealth(
-          BrokerHealth.DiskState.WRITABLE, 0, null, false, Map.of(), 0, false, Set.of(), List.of());
+          BrokerHealth.DiskState.WRITABLE,
+          0,
+          null,
+          false,
+          0,
+          Map.of(),
+          0,
+          false,
+          Set.of(),
+          List.of());
 
   /** A runtime directory. */
   record Memory(Topology topology, ByteBuffer promises) {
