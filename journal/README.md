@@ -173,6 +173,9 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [final-runs](final-runs.md): Release 0.3 on separate machines, and through a whole night on one.
 - [cost-of-the-fixes](cost-of-the-fixes.md): The correctness fixes of 0.4 left the latency unchanged, and cost up to 10% more CPU.
 - [where-the-time-goes](where-the-time-goes.md): Latency by stage and CPU by thread, on separate machines with the real scorer.
+- [score-window](score-window.md): An entry holds the scores that apply in 60 ms, because four small entries in flight capped a shard's rate.
+- [shared-audit](shared-audit.md): One part of a replay audits what all parts send to a shard, from the messages' numbers in the trace.
+- [starved-leaders](starved-leaders.md): A leader that a quota or its host denies the CPU hands over to a follower that has it.
 - [lanes-at-scale](lanes-at-scale.md): The product at up to 6,000,000 messages/s on separate machines, and one shard through failovers.
 
 ## Fault tests and reviews

@@ -53,13 +53,11 @@ At 3,000,000/s each broker's JVM used 0.8 to 2.1 cores, and wrote 35 to 100 MB/s
 | | The leader is frozen | **Missed:** 87% on time | 2,687 | A survivor had lost 61% of its CPU just before. |
 | | The leader, which was also the controller, is frozen | **Missed:** 74% on time | 2,591 | Only 71 workers existed, against 98 before. A survivor had lost 45%. |
 
-## Answers
+## Answers of the first series
 
 1. With enough free workers, yes, in one run of each of seven faults. With 400 workers and default admission, no. No partition was run.
 2. Twelve brokers held 4,500,000/s. Three did not hold 1,500,000/s on these hosts, and six were not run.
 3. **It is not shown:** one of three runs held. Three shards were not run beside it, so these runs cannot tell the shard count from the hosts.
-
-The replayer needs an audit that divides the reading among its parts before any of these figures can count as complete.
 
 ## A second series
 
@@ -69,3 +67,51 @@ The first series left three questions that one machine cannot answer, because tw
 5. Were the entries in flight the limit at 6,000,000/s and with Zipf keys, as [the thread figures suggest](score-window.md)?
 6. Does the corrected admission window admit 3,000,000/s on 400 `paced` workers?
 7. Does a leader that hands over when it is denied the CPU hold the contract, and what does a zone's loss cost at this rate?
+
+### Method
+
+Twelve brokers of 4 cores in three zones, five worker machines and three load machines of 8 cores, with round trips of about 2 ms, real tweets and no TLS. Admission had its defaults. Nine to thirteen parts sent, and one of them
+[audited every message](shared-audit.md). **Every audit was clean.** Unless stated, 25 workers scored for free. Faults came 16 to 20 s apart in one continuous load, and lasted 5 s, so a broker returned and caught up under that load.
+Hosts again withheld up to 60% of some machines' CPU. The build changed between runs, as the rows say.
+
+### Without faults
+
+| Brokers | Messages/s | Contract | p99, ms | Note |
+|---|---|---|---|---|
+| 3 | 1,000,000; 1,500,000; 2,000,000 | Held | 186; 337; 715 | |
+| 3 | 3,000,000; 4,000,000 | **Missed** | 3,599; 17,279 | The leader was 17% idle, and wrote 279 MB/s. |
+| 6 | 1,000,000; 2,000,000; 3,000,000; 4,000,000 | Held | 387; 743; 1,143; 1,975 | Nothing higher was tried. |
+| 12 | 2,000,000; 3,000,000; 4,500,000 | Held | 481; 779; 1,831 | |
+| 12 | 5,000,000 | **Missed** | 15,039 | The reader's host withheld 37%. None was late inside the cluster. |
+| 12 | 6,000,000, with 24 stripes | **Missed:** 30% refused | 16,127 | |
+| 12 | 6,000,000, with 64 stripes, two runs | **Missed** | 10,943; 9,407 | The one reader was saturated. Inside the cluster, 0 and 88,000 of 168 million were late, and 0 and 156,000 refused. |
+| 12 | 3,000,000 over 1,000 Zipf matches, 1,998 producers, 10,000 series followers | Held in all 1,000 matches | 1,671 | A row's delay had a p99 of 947 ms. |
+
+Three earlier Zipf runs **missed**, with at most 271 messages late inside the cluster: one before the replayer's turns and stripes changed, and two on a reader whose host withheld 23% to 34%. The run that held had its reader on another machine.
+Three more runs are void, because my script started the parts 15 s apart.
+
+### Faults at 3,000,000/s
+
+A fault counts as held if it made under 1% of a minute's messages late or refused.
+
+| Fault | Held | The misses |
+|---|---|---|
+| The shard's leader is killed | 3 of 3 | |
+| It is frozen | 2 of 3, and 2 of 2 with [hand-overs](starved-leaders.md) | 17.6 million late; the successor had restarted a minute before. |
+| It is cut off | **1 of 3** | 17 and 20 million late or refused. Both times the successor was the broker whose host withheld 17% to 46%. |
+| A lane's leader is killed; frozen; has a quarter of its CPU | 3 of 3; 3 of 3; 2 of 2 | |
+| It is cut off | 2 of 3 | 15 million late, while the shard was led by that same broker. It may have been the next fault, a worker machine's. |
+| A worker machine is killed; frozen | 3 of 3; 3 of 3 | |
+| It is cut off | 2 of 3 | It began during the backlog of the leader's second miss. |
+| The shard's leader has a quarter of its CPU | 0 of 1, and 2 of 3 with hand-overs | |
+| A zone's four brokers and two worker machines are killed, and stay down | 1 of 1, with a p99 of 551 ms | The zone did not hold the shard's leader. |
+| With 400 `paced` workers of 7,800/s: the shard's leader is killed; frozen; a lane's leader is killed; frozen | 1 of 1; **0 of 1**; 1 of 1; 1 of 1 | 19 million late or refused, with the same successor. |
+
+### Answers
+
+4. Not always. Kills held every time. Four failovers of the shard missed, all onto one broker on a starved host. The partitions were not repeated with hand-overs.
+5. Yes. The cluster now scores 6,000,000/s and Zipf's 3,000,000/s on time, but one reader on 8 cores cannot follow the first, so that target is still missed as a client sees it.
+6. Yes. Nothing was refused outside the one failover that missed.
+7. It missed once in three runs, by a quarter as many messages as before. A zone's loss made nothing late, with free workers.
+
+Not run: slow syncs at this rate, the loss of the leader's zone, a zone's loss with a self-scaling fleet, and growth under this load.

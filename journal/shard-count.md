@@ -47,3 +47,15 @@ takes that of the first peer that answers, through the restart that a restore al
 but would have ignored an operator who asks for one shard.
 
 The limits on producers, keys, matches and parked records are per shard, so their defaults tripled. An existing cluster of three shards gets three times its former limits.
+
+## Through a failover on small brokers
+
+One shard had held only one of three failovers on hosts that withheld CPU, with no control. So `burst --scenario steepest-burst --fault pause` ran with each broker pinned to **2 cores** of an idle 32-core machine,
+with real tweets and `paced` workers of 7,800/s. Three runs of each count alternated, and all held the contract with a clean audit.
+
+| | Burst p99, ms | Mean cores of all brokers | Busiest 5 s |
+|---|---|---|---|
+| Three shards | 907, 547, 623 | 2.65, 2.41, 2.41 | 4.7, 4.7, 4.3 |
+| One shard | 727, 987, 627 | 1.60, 1.54, 1.54 | 2.9, 2.9, 3.1 |
+
+One shard stays the default. These brokers shared a disk and had no network between them, which on separate machines takes up to another core.
