@@ -29,3 +29,11 @@ A 503 now leaves the outcome unknown, so a repeated removal had to succeed; it u
 ## Superseded
 
 The two rounds are now [ordinary polls](cluster-core.md), and an unreachable member no longer delays them.
+
+## Drained brokers
+
+A change now also needs a majority, so that only one side of a partition can make it. That made a trap of rented brokers: after `brokers drain` of five in eight, each "holds no replica", and once they were stopped, `brokers remove`
+got 503 for good. No lane could be sealed either.
+
+Counting only the active members was rejected: with three brokers of which one drains, the loss of another would block its replacement. Instead, all members that are active or hold a replica are a second kind of quorum,
+and a majority must include one of them, so the two kinds intersect. Drained brokers that are cut off before they learn of their last move can still change a member on their own. That risks no message, as above.

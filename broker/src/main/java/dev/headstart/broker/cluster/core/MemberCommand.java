@@ -9,6 +9,7 @@ import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.replication.GroupId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +77,8 @@ final class MemberCommand implements ClusterCommand {
     List<Integer> savedIds =
         memberIds.stream().filter(id -> view.hasSaved(id, topology, roundStartNs)).toList();
     boolean isDurable =
-        view.countMachines(savedIds) >= MIN_MACHINE_COUNT && isQuorum(savedIds, memberIds);
+        view.countMachines(savedIds) >= MIN_MACHINE_COUNT
+            && isQuorum(savedIds, memberIds, listUndrainedIds(topology));
     if (view.nowNs - roundStartNs < ROUND_TIMEOUT_NS) {
       return isDurable && memberIds.stream().filter(view::isReachable).allMatch(savedIds::contains);
     }
@@ -91,11 +93,31 @@ final class MemberCommand implements ClusterCommand {
   /**
    * A quorum is a majority of the members, with or without the changed broker, which may be lost or
    * not yet started. Any two such majorities share a member.
+   *
+   * <p>Drained brokers may be most of the members, and may be stopped before their removal. So all
+   * of {@code undrainedIds} are a quorum too, and every quorum must include one of them.
    */
-  private boolean isQuorum(List<Integer> savedIds, List<Integer> memberIds) {
+  private boolean isQuorum(
+      List<Integer> savedIds, List<Integer> memberIds, List<Integer> undrainedIds) {
+    if (savedIds.containsAll(undrainedIds)) {
+      return true;
+    } else if (Collections.disjoint(savedIds, undrainedIds)) {
+      return false;
+    }
     List<Integer> otherIds = memberIds.stream().filter(id -> id != request.brokerId()).toList();
     return 2 * savedIds.size() > memberIds.size()
         || 2 * savedIds.stream().filter(otherIds::contains).count() > otherIds.size();
+  }
+
+  /** Returns the members that are active, or still hold a replica. */
+  private static List<Integer> listUndrainedIds(Topology topology) {
+    return topology.getCurrentMembers().stream()
+        .filter(
+            member ->
+                member.state() == Topology.MemberState.ACTIVE
+                    || topology.holdsReplica(member.address().id()))
+        .map(member -> member.address().id())
+        .toList();
   }
 
   /** Checks the request against the cluster, and returns the address to store. */

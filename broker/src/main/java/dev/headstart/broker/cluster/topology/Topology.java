@@ -374,7 +374,7 @@ public record Topology(
             .count();
   }
 
-  private boolean holdsReplica(int brokerId) {
+  public boolean holdsReplica(int brokerId) {
     return placements.stream().anyMatch(placement -> placement.replicaIds().contains(brokerId));
   }
 
