@@ -98,18 +98,18 @@ A fault counts as held if it made under 1% of a minute's messages late or refuse
 |---|---|---|
 | The shard's leader is killed | 3 of 3 | |
 | It is frozen | 2 of 3, and 2 of 2 with [hand-overs](starved-leaders.md) | 17.6 million late; the successor had restarted a minute before. |
-| It is cut off | **1 of 3** | 17 and 20 million late or refused. Both times the successor was the broker whose host withheld 17% to 46%. |
+| It is cut off | **2 of 3** | 17 million late or refused. The successor's host withheld 17% to 46%. One that held, with the same successor, made 1.6 million late. |
 | A lane's leader is killed; frozen; has a quarter of its CPU | 3 of 3; 3 of 3; 2 of 2 | |
-| It is cut off | 2 of 3 | 15 million late, while the shard was led by that same broker. It may have been the next fault, a worker machine's. |
+| It is cut off | 3 of 3 | |
 | A worker machine is killed; frozen | 3 of 3; 3 of 3 | |
-| It is cut off | 2 of 3 | It began during the backlog of the leader's second miss. |
+| It is cut off | **1 of 3** | 20 and 15 million, both while that same broker led the shard. The first began during a failover's backlog. |
 | The shard's leader has a quarter of its CPU | 0 of 1, and 2 of 3 with hand-overs | |
 | A zone's four brokers and two worker machines are killed, and stay down | 1 of 1, with a p99 of 551 ms | The zone did not hold the shard's leader. |
 | With 400 `paced` workers of 7,800/s: the shard's leader is killed; frozen; a lane's leader is killed; frozen | 1 of 1; **0 of 1**; 1 of 1; 1 of 1 | 19 million late or refused, with the same successor. |
 
 ### Answers
 
-4. Not always. Kills held every time. Four failovers of the shard missed, all onto one broker on a starved host. The partitions were not repeated with hand-overs.
+4. Not always. Kills held every time. Three failovers of the shard and two partitions of workers missed, all with the same broker as the leader, whose host withheld CPU. The partitions were not repeated with hand-overs.
 5. Yes. The cluster now scores 6,000,000/s and Zipf's 3,000,000/s on time, but one reader on 8 cores cannot follow the first, so that target is still missed as a client sees it.
 6. Yes. Nothing was refused outside the one failover that missed.
 7. It missed once in three runs, by a quarter as many messages as before. A zone's loss made nothing late, with free workers.
