@@ -43,16 +43,19 @@ Seed 501 showed the fault of the first version, so it is not an unseen seed for 
 With a ceiling of 3,000,000/s, workers of 7,800/s and a ratio of 45, `cricket-night --seed 502` and `large-night --seed 601` at first missed the contract. The first guess was too small a hedge.
 But messages waited 2.4 s while the hot workers could score 2,800,000/s and were offered 1,250,000/s, and 3.2 s at six times the load. `large-night` held with `simulation.failover_stall=0s`.
 
-The simulator stops scoring once in every burst, as soon as that has a backlog. With a burst every 3 s, one stall's backlog started the next stall, up to five in a row. That is an outage, and not the one failure that the contract includes.
-Now at most two stalls add to one backlog, which is what the planner leaves room for. The other bursts get theirs when it has drained. No detector or planner value changed, and `reference-night --seed 701` gives the same result as before.
+The simulator stops scoring once in every burst, as soon as that has a backlog. With a burst every 3 s, one stall's backlog started the next stall, up to five in a row. The planner leaves room for two.
+Commit 9520b088 let at most two stalls add to one backlog, and deferred the others until it had drained. No detector or planner value changed, and `reference-night --seed 701` gave the same result.
 
-| Night, **simulated** | Late or refused before | After | Worst burst's p99 | Core-seconds |
+| Night, **simulated** | Late or refused | With at most two stalls | Worst burst's p99 | Core-seconds |
 |---|---|---|---|---|
 | `cricket-night --seed 502` | 1,307,572 | 0 | 1,255 ms | 340,997 |
 | `large-night --seed 601` | 599,038 | 0 | 1,351 ms | 183,450 |
 | `cricket-night --seed 9101`, first run after the change | | 0 | 1,351 ms | 319,094 |
 
-`many-matches --seed 9102`, also unseen, holds every window at 41.2% of `static` with a ratio of 45.
+With that cap, `many-matches --seed 9102`, also unseen, held every window at 41.2% of `static` with a ratio of 45.
+
+**The cap was reverted, so both large nights miss the contract.** Every burst must meet its failover when the backlog is largest. Under the cap, two small bursts could use both stalls, and a large one then met its own only with an empty queue.
+The table shows only that the misses come from three or more failovers in one backlog. `OverlappingBurstsTest` reproduces the miss, and passes with the cap.
 
 ## One match's report
 

@@ -17,7 +17,7 @@ The loss is that of `ZoneFailureTest`: a load of 99% of the ceiling that does no
 | **`warm`** | 2,531,440 | 49.3% | 15 s, at 600,000/s and at 3,000,000/s with workers of 7,800/s |
 | `hot` | 3,330,866 | 64.8% | Not measured. The remaining hot workers exceed the ceiling. |
 
-On `large-night --seed 601`, a loss at 605,000/s delayed only the messages of the 2 s without scoring, and refused none.
+On `large-night --seed 601`, with [at most two failovers in one backlog](many-matches.md#the-large-nights), a loss at 605,000/s delayed only the messages of the 2 s without scoring, and refused none.
 
 `warm` costs 5.2 points: 315 more warm workers, and their cold starts. The design estimated 270 workers, which leaves the survivors exactly at the ceiling. The reserve's 5% is kept, because without it no backlog drains.
 `hot` costs three times as much again, mostly in false alerts, and saves about 12 s of refusals in an event that is rare. It is a setting, and not the default.

@@ -117,7 +117,7 @@ class SimulatorTest {
   }
 
   @Test
-  void burstsInQuickSuccessionAddAtMostTwoFailoversToOneBacklog() throws IOException {
+  void burstsInQuickSuccessionEachAddAFailoverToOneBacklog() throws IOException {
     Path file = directory.resolve("many.jsonl");
     try (TraceWriter writer = TraceWriter.create(file)) {
       for (int timeMs = 0; timeMs < 120_000; timeMs += 50) {
@@ -139,7 +139,7 @@ class SimulatorTest {
             Workload.fromFile(file, 1), Trial.ofDefaults(PolicyKind.STATIC, CONFIG));
 
     assertThat(report.timeline().stream().mapToLong(TimelineRow::p99Ms).max().orElseThrow())
-        .isBetween(1200L, 1700L);
+        .isGreaterThan(3 * 600L);
   }
 
   @Test

@@ -11,16 +11,11 @@ import java.util.List;
  *
  * <p>The stall begins when the backlog stops growing. If the same burst later has a larger backlog,
  * it gets a further stall, so the largest one is never skipped and one pass suffices.
- *
- * <p>At most two stalls add to one backlog, and further bursts get theirs once it has drained. With
- * hundreds of bursts, each stall's backlog would otherwise start the next one, which is an outage
- * of any length and not one machine's failure.
  */
 final class FailoverSchedule {
   // Noise in the offered rate causes shorter waits before the hot pool is saturated.
   private static final long MIN_BACKLOG_WAIT_MS = 200;
   private static final long BURST_TAIL_MS = 30_000;
-  private static final int MAX_STALLS_PER_BACKLOG = 2;
 
   private final List<GroundTruth.Burst> remainingBursts;
   private final long stallMs;
@@ -28,7 +23,6 @@ final class FailoverSchedule {
   private long stalledPeakMs = -1;
   private long stalledBacklog;
   private boolean drained;
-  private int backlogStallCount;
 
   FailoverSchedule(List<GroundTruth.Burst> bursts, long stallMs) {
     remainingBursts = new ArrayList<>(bursts);
@@ -44,10 +38,7 @@ final class FailoverSchedule {
   boolean isStalled(boolean backlogGrows, ScoringQueue queue, long nowMs) {
     boolean backlogged = queue.getWaitMs(nowMs) >= MIN_BACKLOG_WAIT_MS;
     drained |= nowMs >= stallEndMs && !backlogged && nowMs < stalledPeakMs;
-    if (nowMs >= stallEndMs && !backlogged) {
-      backlogStallCount = 0;
-    }
-    if (nowMs < stallEndMs || backlogGrows || backlogStallCount == MAX_STALLS_PER_BACKLOG) {
+    if (nowMs < stallEndMs || backlogGrows) {
       return nowMs < stallEndMs;
     }
     if (!remainingBursts.isEmpty()
@@ -61,7 +52,6 @@ final class FailoverSchedule {
         || nowMs > stalledPeakMs + BURST_TAIL_MS) {
       return false;
     }
-    backlogStallCount++;
     drained = false;
     stalledBacklog = queue.getQueuedCount();
     stallEndMs = nowMs + stallMs;
