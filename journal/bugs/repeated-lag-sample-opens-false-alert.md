@@ -37,6 +37,7 @@ That change is not made, because its cost in sensitivity has not been measured, 
 
 The test's texts now have two words instead of six. In a second model of the test, with the real sampler and detectors, those never fired by chance in 15,000 runs of 12 s.
 They still show the copies of a stall of 1.5 s: in 60 of 100 runs, against 46 with six words. They miss those of a slow partition (0 against 6), which `LagSamplerTest` covers.
+`NewMatchSignalTest` keeps the texts of six words, with fixed seeds: the warning fires, and the signals by chance are an expected failure.
 
 ## Test
 
