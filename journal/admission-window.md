@@ -177,3 +177,41 @@ A complete stall of the scores used to fill the fleet's whole window, which take
 With two brokers of a lane killed, it closed within 2 s, and named the brokers.
 
 The code did not shrink: three classes became one, and the package still has about 2,840 lines.
+
+## A ramp on a path that has just become long
+
+The live runs above were unpaired, so both versions were compared in the model. The ramp was a real regression. Syncs of 300 ms at a steady rate were not, and neither were two failovers of 0.6 or 1 s that are 1 to 9 s apart.
+
+On a long path the scores lag behind a growing demand, so the throughput looks like a limit. Four things kept that false limit until the window overflowed:
+
+| Cause | Change |
+|---|---|
+| The rate stayed known for 1.5 s after any batch had waited, so waiting prolonged itself. | It is forgotten when no queue stands, as before. |
+| A flat latency counted as a queue from 0.95 s. | From 1.25 s, as before, unless there is a shortage. |
+| The path's latency is a minimum over 8 s, so a longer path counted as a queue for that long. | A throughput that grows at a flat latency replaces that minimum. |
+| After a pause of the admissions, one commit reported 0.5 s on a path of 1.2 s, and the next ones seemed to rise. | Outside a shortage, the minimums take the highest of three commits. |
+
+**Virtual time.** Cells are the refused share, as the mean and the worst of six runs with 3 and 12 gates. The path changes as the run begins, and a run lasts 30 s (60 s for the steady rate, 40 s for the disks). The changes were chosen on these same runs.
+
+| Scenario | 255cc23c | Previous section | Now |
+|---|---|---|---|
+| Syncs of 180 ms, and a ramp from 2,500 to 28,000/s in 10 s | 0 | 19% (25%) | 0 |
+| The same with 230 ms; 260 ms | 20% (31%); 37% (72%) | 42% (53%); 65% (79%) | 0; 24% (**79%**) |
+| Syncs of 180 ms; 230 ms; 260 ms, and a step instead of the ramp | 0; 28%; 32% | 33%; 39%; 48% | 0; 22% and **11% late**; **40%** |
+| The ramp, with 180 ms; 230 ms, and stragglers of up to 0.6 s | 1%; 26% | 35%; 60% | **4%**; **34%** and **11% late** |
+| A ramp from 40,000 to 600,000/s on a path of 1; 1.2; 1.4; 1.6 s | 0; 0; 34%; 38% | 6%; 27%; 40%; 63% | 0; **4%**; 4%; 22% (**81%**) |
+| The same, 30 s after the path became 1.4; 1.6 s | 36%; 40% | 5%; 12% | 8%; 10% |
+| Syncs of 250; 300; 400 ms at a steady rate | 17%; 15%; 38% | 9%; 13%; 25% | 1%; 10%; 22% |
+| Two failovers, at a steady rate or in a ramp | At most 0.2% | 0 | |
+| Disks sync in groups at 40%; 60% of the traffic: **late** | | 12%; 6% | **16%**; **8%** |
+
+The last row is the cost of the first change. By itself, that change took the first row from 19% to 12%, and the fourth change took it to 16%. The second and fourth together gave 2%. The third took the ramp with 230 ms from 23% to 0.
+
+| Not adopted | Result |
+|---|---|
+| A flat latency is no queue up to 1.65 s | Fewer refusals on the longest paths, but brokers at 80% of the traffic made 4% late instead of 1.5%. |
+| The highest of three commits in a shortage too | Disks that sync in groups at 12% of the traffic stayed 20% late instead of 0. |
+| The overload's target starts from the known path | 2% instead of 8% on an old path of 1.4 s, but 4% late instead of 1% with syncs of 300 ms. |
+
+Three limits remain as expected failures. A ramp on a path of about 1.7 s is refused (`LongPathRampTest`). Twelve gates refuse batches of 6,000 messages when a failover meets a backlog of 0.8 s,
+and still refuse 15 s after an overload that leaves a path of 1.55 s (`ManyGatesTest`).

@@ -163,9 +163,6 @@ final class AdmissionWindow {
     ScoringFrontier.Reading reading =
         frontier.readProgress(
             shards.stream().filter(shard -> shard.ageMs() <= deadlineMs).toList(), nowMs);
-    if (hasWaitingBatch) {
-      drain.recordWait(nowMs);
-    }
     admittedHistory.addSample(admittedCount, nowMs);
     long unsavedSinceMs = admittedHistory.findTimeMs(admittedCount - unsavedCount);
     if (hasWaitingBatch || nowMs - unsavedSinceMs > DrainMeter.PERIOD_MS) {

@@ -25,7 +25,7 @@ final class DrainMeter {
   /** A rate that has proved too low stays known this long after its queue has gone. */
   private static final long SHORTAGE_MEMORY_MS = 10_000;
 
-  /** A latency that exceeds the earlier ones by this factor is rising. */
+  /** A latency or rate that exceeds the earlier ones by this factor is rising. */
   private static final double RISE_RATIO = 1.05;
 
   private record Progress(long timeMs, double drainedCount, long latencyMs, double fleetCapacity) {}
@@ -41,7 +41,6 @@ final class DrainMeter {
   private long shortageEndMs = Long.MIN_VALUE;
   private long stallEndMs = Long.MIN_VALUE / 2;
   private long progressMs = Long.MIN_VALUE / 2;
-  private long waitMs = Long.MIN_VALUE / 2;
   private boolean isStanding;
   private boolean isStalled;
 
@@ -77,7 +76,7 @@ final class DrainMeter {
     long gapMs = nowMs - progressMs;
     isStalled = newCount == 0 && Math.min(reading.lagMs(), gapMs) > maxLatencyMs;
     peakLatencyMs = Math.max(peakLatencyMs, latencyMs);
-    isStanding = queue.isStanding(peakLatencyMs, target.getPathLatencyMs());
+    isStanding = queue.isStanding(peakLatencyMs, target.getPathLatencyMs(), hasShortage(nowMs));
     queueStartMs = isStanding ? queueStartMs : nowMs;
     // A stall under a live leader, after a queue has begun to grow, is no failover.
     if (newCount == 0
@@ -96,7 +95,8 @@ final class DrainMeter {
               : Double.POSITIVE_INFINITY;
       progressMs = nowMs;
       measureRate(undrainedCount, isOverloaded, nowMs);
-      queue.addLatency(peakLatencyMs, isLimiting, nowMs);
+      queue.addLatency(
+          hasShortage(nowMs) ? peakLatencyMs : findRecentPeakLatencyMs(), isLimiting, nowMs);
       target.addLatency(peakLatencyMs, newCount, isOverloaded, nowMs);
       boolean isFull = isStanding || (isOverloaded && peakLatencyMs > target.getPathLatencyMs());
       if (peakLatencyMs > maxLatencyMs || (isLimiting && hasShortage(nowMs) && isFull)) {
@@ -110,7 +110,7 @@ final class DrainMeter {
       history.add(new Progress(nowMs, drainedCount, peakLatencyMs, currentCapacity));
       peakLatencyMs = latencyMs;
     }
-    if (!isStanding && !hasShortage(nowMs) && nowMs - waitMs > LONG_PERIOD_MS) {
+    if (!isStanding && !hasShortage(nowMs)) {
       rate = Double.POSITIVE_INFINITY;
     }
   }
@@ -120,11 +120,6 @@ final class DrainMeter {
     if (isStanding || (isFirst && !hasShortage(nowMs))) {
       shortageEndMs = nowMs + SHORTAGE_MEMORY_MS;
     }
-  }
-
-  /** Keeps the rate known while batches wait for it, or they would all enter at once. */
-  void recordWait(long nowMs) {
-    waitMs = nowMs;
   }
 
   boolean hasShortage(long nowMs) {
@@ -190,10 +185,22 @@ final class DrainMeter {
         isStanding
             && nowMs - start.timeMs() >= PERIOD_MS
             && queue.isHigh(1000 * undrainedCount / measuredRate);
+    // Behind a queue, the throughput cannot grow. If it does at a flat latency, that is the path's.
+    if (!hasShortage(nowMs) && measuredRate > RISE_RATIO * rate && !isRising) {
+      queue.setPathLatency(peakLatencyMs);
+    }
     if (measuredRate > rate || isLimit) {
       rate = measuredRate;
       fleetCapacity = start.fleetCapacity();
     }
+  }
+
+  /** After a pause of the admissions, one commit's latency can be far below the path's. */
+  private long findRecentPeakLatencyMs() {
+    return history.stream()
+        .skip(Math.max(0, history.size() - (MIN_GAP_COUNT - 1)))
+        .mapToLong(Progress::latencyMs)
+        .reduce(peakLatencyMs, Math::max);
   }
 
   /** Considers the last {@code maxCount} gaps from {@code startMs} on. */

@@ -16,6 +16,9 @@ final class QueueDetector {
 
   private static final double HIGH_LATENCY_OF_DEADLINE = 0.45;
 
+  /** Outside a shortage, a flat latency up to this is no queue. */
+  private static final double MIN_STANDING_LATENCY_OF_DEADLINE = 0.625;
+
   private static final int RISE_SECONDS = 2;
   private static final int PATH_LATENCY_SECONDS = 8;
 
@@ -44,17 +47,25 @@ final class QueueDetector {
       }
       valueMs = Collections.min(minimumsMs);
     }
+
+    void replaceSamples(long latencyMs) {
+      minimumsMs.clear();
+      minimumsMs.add(latencyMs);
+      valueMs = latencyMs;
+    }
   }
 
   private final RecentMinimum recent = new RecentMinimum(RISE_SECONDS);
   private final RecentMinimum path = new RecentMinimum(PATH_LATENCY_SECONDS);
   private final long marginMs;
   private final long highLatencyMs;
+  private final long minStandingLatencyMs;
   private final long maxLatencyMs;
 
   QueueDetector(long deadlineMs, long maxLatencyMs) {
     marginMs = Math.round(MARGIN_OF_DEADLINE * deadlineMs);
     highLatencyMs = Math.round(HIGH_LATENCY_OF_DEADLINE * deadlineMs);
+    minStandingLatencyMs = Math.round(MIN_STANDING_LATENCY_OF_DEADLINE * deadlineMs);
     this.maxLatencyMs = maxLatencyMs;
   }
 
@@ -63,12 +74,17 @@ final class QueueDetector {
     path.addSample(latencyMs, !isLimiting, nowMs);
   }
 
-  boolean isStanding(long latencyMs, double overloadPathMs) {
+  /** Replaces the path's latency, once {@code latencyMs} has proved to include no queue. */
+  void setPathLatency(long latencyMs) {
+    path.replaceSamples(latencyMs);
+  }
+
+  boolean isStanding(long latencyMs, double overloadPathMs, boolean hasShortage) {
+    double thresholdMs =
+        Math.max(
+            (double) Math.min(path.valueMs + marginMs, maxLatencyMs), overloadPathMs + marginMs);
     return latencyMs > recent.valueMs + marginMs
-        || latencyMs
-            > Math.max(
-                (double) Math.min(path.valueMs + marginMs, maxLatencyMs),
-                overloadPathMs + marginMs);
+        || (latencyMs > thresholdMs && (hasShortage || latencyMs > minStandingLatencyMs));
   }
 
   boolean isHigh(double latencyMs) {

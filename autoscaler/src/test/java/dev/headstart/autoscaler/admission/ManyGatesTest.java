@@ -2,8 +2,10 @@ package dev.headstart.autoscaler.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Offers 300,000 messages/s to a fleet with 5% of headroom, through up to 12 gates. */
 class ManyGatesTest {
@@ -13,14 +15,33 @@ class ManyGatesTest {
   @ParameterizedTest
   @CsvSource({"12, 3, 300", "12, 3, 6000", "12, 12, 300", "12, 12, 6000", "3, 3, 6000"})
   void admitsABacklogOfMostOfTheDeadline(int gateCount, int usedGateCount, int batchSize) {
+    // The planner allows 0.7 s on three brokers.
+    assertBacklogAndFailoverAreAdmitted(gateCount, usedGateCount, batchSize, 0.7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 3, 300", "12, 12, 300", "3, 3, 6000"})
+  void admitsALargerBacklogThanThePlannerAllows(int gateCount, int usedGateCount, int batchSize) {
+    assertBacklogAndFailoverAreAdmitted(gateCount, usedGateCount, batchSize, 0.8);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/admission-window.md", withExceptions = AssertionError.class)
+  void admitsALargerBacklogOfLargeBatchesThroughTwelveGates() {
+    assertBacklogAndFailoverAreAdmitted(12, 3, 6000, 0.8);
+    assertBacklogAndFailoverAreAdmitted(12, 12, 6000, 0.8);
+  }
+
+  private static void assertBacklogAndFailoverAreAdmitted(
+      int gateCount, int usedGateCount, int batchSize, double backlogSeconds) {
     ModelCluster cluster = new ModelCluster(gateCount, WORKER_COUNT);
     LoadSource source =
         new LoadSource("m1", RATE).toFirstGates(usedGateCount).withBatchSize(batchSize);
     cluster.offerLoad(30, source);
 
-    // The backlog of 0.7 s that the planner allows on three brokers, and then a failover.
-    source.rate = 1.35 * 1000 * WORKER_COUNT;
+    source.rate = (1 + backlogSeconds / 2) * 1000 * WORKER_COUNT;
     cluster.offerLoad(2, source);
+    assertThat(source.refusedCount).isZero();
     source.rate = RATE;
     cluster.pipeline.workerSpeed = 0;
     cluster.offerLoad(0.6, source);
@@ -35,6 +56,16 @@ class ManyGatesTest {
   @ParameterizedTest
   @CsvSource({"3, 200, 900", "12, 200, 900", "3, 200, 1300", "12, 200, 1300", "12, 50, 1400"})
   void stopsRefusingAfterAnOverloadThatLeavesALongPath(int gateCount, long saveMs, long scoringMs) {
+    assertRecoveryOnLongPath(gateCount, saveMs, scoringMs);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/admission-window.md", withExceptions = AssertionError.class)
+  void stopsRefusingAfterAnOverloadThatLeavesAPathOfMostOfTheDeadline() {
+    assertRecoveryOnLongPath(12, 50, 1500);
+  }
+
+  private static void assertRecoveryOnLongPath(int gateCount, long saveMs, long scoringMs) {
     ModelCluster cluster = new ModelCluster(gateCount, WORKER_COUNT);
     LoadSource source = new LoadSource("m1", RATE).toFirstGates(3);
     cluster.offerLoad(30, source);
