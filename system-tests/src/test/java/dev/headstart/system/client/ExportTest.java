@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.Message;
 import dev.headstart.client.Producer;
+import dev.headstart.client.RequestRejectedException;
 import dev.headstart.client.ScoreSource;
 import dev.headstart.client.ScoredMessage;
 import dev.headstart.client.Subscription;
@@ -229,7 +230,16 @@ class ExportTest {
       Subscription retained =
           Subscription.startFrom("earliest").withToMs(System.currentTimeMillis() + 100);
       TestCluster.waitUntil(
-          "the records have expired", () -> readRecords(client.openConsumer(retained)).isEmpty());
+          "the records have expired",
+          () -> {
+            try {
+              return readRecords(client.openConsumer(retained)).isEmpty();
+            } catch (RequestRejectedException e) {
+              // Records can expire between the request for the earliest offsets and their read.
+              assertThat(e.getStatus()).isEqualTo(410);
+              return false;
+            }
+          });
       Path file = Files.writeString(outputDirectory.resolve("range.jsonl.gz"), "earlier");
 
       ExternalPrograms.Result result = runExport(cluster, from, file.toString());

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.openqa.selenium.By;
+import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -57,7 +58,7 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
   void waitForText(String selector, String expectedText) throws Exception {
     TestCluster.waitUntil(
         selector + " shows '" + expectedText + "'",
-        () -> findElement(selector).getText().contains(expectedText));
+        () -> readText(selector).contains(expectedText));
   }
 
   /** Returns the console's warnings and errors since the previous call. */
@@ -79,5 +80,16 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
         .filter(Files::isExecutable)
         .map(Path::toFile)
         .findFirst();
+  }
+
+  /** Retries if the page replaces the element between its lookup and the read. */
+  String readText(String selector) {
+    while (true) {
+      try {
+        return findElement(selector).getText();
+      } catch (StaleElementReferenceException e) {
+        // The next lookup finds its replacement.
+      }
+    }
   }
 }

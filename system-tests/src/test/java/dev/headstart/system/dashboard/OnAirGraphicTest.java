@@ -92,7 +92,7 @@ class OnAirGraphicTest {
           return select(plainStarts) === select(rows.map(row => row.start_ms));"""))
           .as("the graphic and a plain EventSource got the same rows")
           .isEqualTo(true);
-      assertThat(browser.findElement("#shares b").getText()).matches("\\d+%");
+      assertThat(browser.readText("#shares b")).matches("\\d+%");
 
       Files.delete(tokenFile);
       waitForScript(browser, "plainSource.readyState === EventSource.CLOSED");

@@ -587,7 +587,7 @@ class PageFiguresTest {
   }
 
   private static String readText(String selector) {
-    return browser.findElement(selector).getText();
+    return browser.readText(selector);
   }
 
   private static void waitForScript(String condition) throws Exception {

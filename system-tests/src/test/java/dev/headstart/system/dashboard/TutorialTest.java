@@ -102,11 +102,7 @@ class TutorialTest {
       browser.driver().get(PAGE_URL.matcher(tutorial).results().findFirst().orElseThrow().group(1));
       TestCluster.waitUntil(
           "the graphic shows both teams",
-          () ->
-              browser
-                  .findElement("#shares")
-                  .getText()
-                  .equals("100% positive: home\n0% positive: away"));
+          () -> browser.readText("#shares").equals("100% positive: home\n0% positive: away"));
 
       programs.startProcess("nginx", Map.of(), commands.next());
       TestCluster.waitUntil("nginx listens", () -> ExampleCache.isListening(cachePort));
