@@ -14,6 +14,7 @@
     <module>replication</module>
     <module>scorer</module>
     <module>autoscaler</module>
+    <module>report</module>
     <module>client</module>
     <module>kafka-connect</module>
     <module>worker</module>

@@ -26,11 +26,16 @@
       <artifactId>headstart-autoscaler</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- Only for the reports that a broker serves. -->
     <dependency>
       <groupId>dev.headstart</groupId>
-      <artifactId>headstart-workload</artifactId>
+      <artifactId>headstart-report</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.headstart</groupId>
+      <artifactId>headstart-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.headstart</groupId>

@@ -9,7 +9,7 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>headstart-workload</artifactId>
-  <description>Trace format, generator, replayer, audit and reports</description>
+  <description>Trace format, generator, replayer and audit</description>
 
   <properties>
     <test.forkCount>1</test.forkCount>
@@ -29,12 +29,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
+      <groupId>dev.headstart</groupId>
+      <artifactId>headstart-report</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.webjars.npm</groupId>
-      <artifactId>uplot</artifactId>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,10 +1,10 @@
 package dev.headstart.simulator;
 
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.report.ContractWindow;
 import dev.headstart.simulator.policy.PolicyKind;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.Names;
-import dev.headstart.workload.report.ContractWindow;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.headstart.simulator;
 
+import dev.headstart.report.ReportSummary;
 import dev.headstart.workload.Names;
-import dev.headstart.workload.report.ReportSummary;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

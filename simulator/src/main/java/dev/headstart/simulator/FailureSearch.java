@@ -1,13 +1,13 @@
 package dev.headstart.simulator;
 
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.report.ContractWindow;
+import dev.headstart.report.GroundTruth;
+import dev.headstart.report.Report;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.generator.SearchNight;
 import dev.headstart.workload.generator.SearchOptions;
 import dev.headstart.workload.generator.TracePlan;
-import dev.headstart.workload.report.ContractWindow;
-import dev.headstart.workload.report.Report;
-import dev.headstart.workload.trace.GroundTruth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

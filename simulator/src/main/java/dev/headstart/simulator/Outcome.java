@@ -1,7 +1,7 @@
 package dev.headstart.simulator;
 
-import dev.headstart.workload.report.ContractWindow;
-import dev.headstart.workload.report.Report;
+import dev.headstart.report.ContractWindow;
+import dev.headstart.report.Report;
 import java.util.Comparator;
 import java.util.Optional;
 

@@ -7,12 +7,13 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.report.GroundTruth;
+import dev.headstart.report.Report;
+import dev.headstart.report.TimelineRow;
 import dev.headstart.simulator.policy.PolicyKind;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.generator.Scenario;
-import dev.headstart.workload.report.Report;
-import dev.headstart.workload.report.TimelineRow;
-import dev.headstart.workload.trace.GroundTruth;
+import dev.headstart.workload.trace.GroundTruthFile;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
@@ -132,7 +133,8 @@ class SimulatorTest {
                     new GroundTruth.Burst(
                         "m1", "event", 0, onsetMs, onsetMs + 10_000, 400_000, 0.5))
             .toList();
-    new GroundTruth(GroundTruth.VERSION, "many", 1, "tuning", bursts, List.of()).writeBeside(file);
+    GroundTruthFile.writeBeside(
+        file, new GroundTruth(GroundTruth.VERSION, "many", 1, "tuning", bursts, List.of()));
 
     Report report =
         Simulator.createReport(

@@ -27,6 +27,7 @@ class ArchitectureTest {
           "lambda",
           "worker",
           "client",
+          "report",
           "autoscaler",
           "scorer",
           "replication",

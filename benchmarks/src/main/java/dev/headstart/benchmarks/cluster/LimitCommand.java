@@ -7,7 +7,7 @@ import dev.headstart.benchmarks.cluster.BenchmarkCluster.Measurement;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
-import dev.headstart.workload.report.Report;
+import dev.headstart.report.Report;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;

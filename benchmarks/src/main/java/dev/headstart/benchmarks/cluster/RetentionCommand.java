@@ -9,7 +9,7 @@ import dev.headstart.cli.local.NodeProcess;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.io.JdkExecutables;
-import dev.headstart.workload.report.Report;
+import dev.headstart.report.Report;
 import java.io.File;
 import java.io.IOException;
 import java.security.GeneralSecurityException;

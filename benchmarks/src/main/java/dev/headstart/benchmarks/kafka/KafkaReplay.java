@@ -1,6 +1,9 @@
 package dev.headstart.benchmarks.kafka;
 
 import dev.headstart.client.ScoredMessage;
+import dev.headstart.report.Contract;
+import dev.headstart.report.Report;
+import dev.headstart.report.ReportBuilder;
 import dev.headstart.workload.TaskGroup;
 import dev.headstart.workload.audit.AuditResult;
 import dev.headstart.workload.audit.Auditor;
@@ -10,9 +13,6 @@ import dev.headstart.workload.audit.ShardAuditor;
 import dev.headstart.workload.replay.ReplayResult;
 import dev.headstart.workload.replay.ReplaySettings;
 import dev.headstart.workload.replay.TraceClock;
-import dev.headstart.workload.report.Contract;
-import dev.headstart.workload.report.Report;
-import dev.headstart.workload.report.ReportBuilder;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.MessageSpan;

@@ -18,7 +18,7 @@ import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.io.ResourceStack;
-import dev.headstart.workload.report.Report;
+import dev.headstart.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

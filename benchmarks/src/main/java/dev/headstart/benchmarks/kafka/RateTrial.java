@@ -1,7 +1,7 @@
 package dev.headstart.benchmarks.kafka;
 
+import dev.headstart.report.TimelineRow;
 import dev.headstart.workload.replay.ReplayResult;
-import dev.headstart.workload.report.TimelineRow;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;

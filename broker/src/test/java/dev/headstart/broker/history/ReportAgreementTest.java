@@ -3,9 +3,9 @@ package dev.headstart.broker.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.history.SimulatedNight.Episode;
-import dev.headstart.workload.report.ContractWindow;
-import dev.headstart.workload.report.MatchVerdict;
-import dev.headstart.workload.report.Report;
+import dev.headstart.report.ContractWindow;
+import dev.headstart.report.MatchVerdict;
+import dev.headstart.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

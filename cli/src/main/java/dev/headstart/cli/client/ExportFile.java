@@ -12,7 +12,7 @@ import dev.headstart.core.Failures;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.PrivateFiles;
-import dev.headstart.workload.trace.OutputFiles;
+import dev.headstart.report.OutputFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

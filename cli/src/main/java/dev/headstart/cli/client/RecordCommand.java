@@ -7,7 +7,7 @@ import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.RequestRejectedException;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.workload.recording.TrafficRecorder;
-import dev.headstart.workload.trace.OutputFiles;
+import dev.headstart.workload.trace.TraceOutputs;
 import dev.headstart.workload.trace.TraceReader;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -55,7 +55,7 @@ public final class RecordCommand implements Callable<Integer> {
     if (duration.toMillis() <= 0 || duration.toMillis() > TraceReader.MAX_TIME_MS) {
       throw new InvalidInputException("--duration must be above 0 and at most 48h");
     }
-    OutputFiles.prepareRecording(file);
+    TraceOutputs.prepareRecording(file);
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
     CompletableFuture<Void> finished = new CompletableFuture<>();
     try (HeadstartClient client =

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.headstart.client.RequestRejectedException;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.Rate;
+import dev.headstart.report.OutputFiles;
 import dev.headstart.workload.replay.ReplaySettings;
 import dev.headstart.workload.replay.Replayer;
-import dev.headstart.workload.trace.GroundTruth;
-import dev.headstart.workload.trace.OutputFiles;
+import dev.headstart.workload.trace.GroundTruthFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -138,7 +138,9 @@ public final class ReplayCommand implements Callable<Integer> {
             partOptions == null ? null : partOptions.toPart());
     List<Path> inputs =
         List.of(
-            trace, GroundTruth.getPathBeside(trace), Objects.requireNonNullElse(textsFile, trace));
+            trace,
+            GroundTruthFile.getPathBeside(trace),
+            Objects.requireNonNullElse(textsFile, trace));
     report.prepareOutput(inputs);
     if (partOptions != null) {
       OutputFiles.prepareOutput(

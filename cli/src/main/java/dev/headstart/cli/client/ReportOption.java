@@ -1,8 +1,8 @@
 package dev.headstart.cli.client;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.report.ReportFiles;
 import dev.headstart.workload.replay.ReplayResult;
-import dev.headstart.workload.report.ReportFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -2,15 +2,16 @@ package dev.headstart.cli.simulation;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.Rate;
+import dev.headstart.report.OutputFiles;
 import dev.headstart.workload.Names;
 import dev.headstart.workload.generator.RandomTags;
 import dev.headstart.workload.generator.Scenario;
 import dev.headstart.workload.generator.SmoothedTrace;
 import dev.headstart.workload.generator.TracePlan;
 import dev.headstart.workload.generator.Vocabulary;
-import dev.headstart.workload.trace.GroundTruth;
+import dev.headstart.workload.trace.GroundTruthFile;
 import dev.headstart.workload.trace.LineSource;
-import dev.headstart.workload.trace.OutputFiles;
+import dev.headstart.workload.trace.TraceOutputs;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -130,7 +131,7 @@ public final class GenerateCommand implements Callable<Integer> {
         output,
         lineCount,
         plan.getDurationS(),
-        GroundTruth.getPathBeside(output),
+        GroundTruthFile.getPathBeside(output),
         plan.getTruth().bursts().size(),
         plan.getTruth().decoys().size());
   }
@@ -148,20 +149,20 @@ public final class GenerateCommand implements Callable<Integer> {
                 new SmoothedTrace(
                     input, (int) smoothingWindow.toSeconds(), baseline.perSecond()))) {
       OutputFiles.requireDistinct(input, output);
-      if (OutputFiles.hasContent(output) && !OutputFiles.isGeneratedTrace(output)) {
+      if (OutputFiles.hasContent(output) && !TraceOutputs.isGeneratedTrace(output)) {
         // A smoothed trace looks like a recording, so only an equal one is known to be an output.
-        if (!OutputFiles.hasSameLines(output, lines)) {
+        if (!TraceOutputs.hasSameLines(output, lines)) {
           throw OutputFiles.createOverwriteError(output, "the same trace");
         }
         System.out.println(output + " is up to date");
         return;
       }
-      if (OutputFiles.hasGroundTruthFile(output)) {
-        if (!OutputFiles.isGeneratedTrace(output)) {
+      if (TraceOutputs.hasGroundTruthFile(output)) {
+        if (!TraceOutputs.isGeneratedTrace(output)) {
           throw OutputFiles.createOverwriteError(
-              GroundTruth.getPathBeside(output), "the ground truth of " + output);
+              GroundTruthFile.getPathBeside(output), "the ground truth of " + output);
         }
-        Files.delete(GroundTruth.getPathBeside(output));
+        Files.delete(GroundTruthFile.getPathBeside(output));
       }
       System.out.printf(
           Locale.ROOT, "Wrote %s (%,d lines)%n", output, TraceWriter.writeAll(lines, output));

@@ -2,15 +2,15 @@ package dev.headstart.cli.simulation;
 
 import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.report.Report;
+import dev.headstart.report.ReportFiles;
+import dev.headstart.report.ReportSummary;
 import dev.headstart.simulator.Simulator;
 import dev.headstart.simulator.Trial;
 import dev.headstart.simulator.Tuner;
 import dev.headstart.simulator.policy.PolicyKind;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.Names;
-import dev.headstart.workload.report.Report;
-import dev.headstart.workload.report.ReportFiles;
-import dev.headstart.workload.report.ReportSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

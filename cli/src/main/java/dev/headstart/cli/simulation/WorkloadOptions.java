@@ -1,7 +1,7 @@
 package dev.headstart.cli.simulation;
 
+import dev.headstart.report.ReportFiles;
 import dev.headstart.simulator.traffic.Workload;
-import dev.headstart.workload.report.ReportFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

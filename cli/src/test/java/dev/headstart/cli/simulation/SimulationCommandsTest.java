@@ -9,7 +9,7 @@ import dev.headstart.core.Json;
 import dev.headstart.core.config.ConfigLoader;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.workload.generator.Scenario;
-import dev.headstart.workload.trace.GroundTruth;
+import dev.headstart.workload.trace.GroundTruthFile;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
@@ -214,7 +214,8 @@ class SimulationCommandsTest {
     truth.put("headstart_truth_version", 1).remove("trace_sha256");
     Json.MAPPER.writeValue(directory.resolve("night.truth.json").toFile(), truth);
 
-    assertThat(GroundTruth.readBeside(directory.resolve("night.jsonl.gz")).orElseThrow().bursts())
+    assertThat(
+            GroundTruthFile.readBeside(directory.resolve("night.jsonl.gz")).orElseThrow().bursts())
         .isEqualTo(Scenario.DEMO.createPlan(1).getTruth().bursts());
     assertThat(runCommand("generate demo --output ~/night.jsonl.gz --seed 2")).isEqualTo(2);
     assertThat(runCommand("generate demo --output ~/night.jsonl.gz")).isZero();

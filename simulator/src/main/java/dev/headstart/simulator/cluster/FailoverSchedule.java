@@ -1,6 +1,6 @@
 package dev.headstart.simulator.cluster;
 
-import dev.headstart.workload.trace.GroundTruth;
+import dev.headstart.report.GroundTruth;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.headstart.simulator.cluster;
 
 import dev.headstart.core.config.PricesConfig;
 import dev.headstart.core.config.WarmTier;
-import dev.headstart.workload.report.Report;
+import dev.headstart.report.Report;
 import java.util.List;
 
 /** Sums what the simulated workers cost, each time that one leaves a state. Not thread-safe. */

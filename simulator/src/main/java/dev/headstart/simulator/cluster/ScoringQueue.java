@@ -1,7 +1,7 @@
 package dev.headstart.simulator.cluster;
 
 import dev.headstart.autoscaler.feedback.BacklogReading;
-import dev.headstart.workload.report.ReportBuilder;
+import dev.headstart.report.ReportBuilder;
 import java.util.ArrayDeque;
 
 /**

@@ -8,11 +8,11 @@ import dev.headstart.autoscaler.function.FunctionSizing;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.report.Report;
+import dev.headstart.report.ReportBuilder;
 import dev.headstart.simulator.traffic.Interval;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.Names;
-import dev.headstart.workload.report.Report;
-import dev.headstart.workload.report.ReportBuilder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -166,7 +166,7 @@ public final class SimulatedCluster {
       ingress.acceptOutlook(response.outlook(), nowMs);
     }
     provider.acceptDirective(response.functions());
-    interval.events().forEach(report::addEvent);
+    interval.events().forEach(event -> report.addEvent(event.toReportEvent()));
     for (MatchForecast match : response.matches()) {
       if (!match.alertSignals().isEmpty()) {
         report.addAlert(second, match.match());

@@ -1,10 +1,11 @@
 package dev.headstart.simulator.traffic;
 
 import dev.headstart.autoscaler.signal.TrafficSampler;
+import dev.headstart.report.BurstFinder;
+import dev.headstart.report.GroundTruth;
 import dev.headstart.workload.generator.TracePlan;
-import dev.headstart.workload.report.BurstFinder;
 import dev.headstart.workload.trace.EventLine;
-import dev.headstart.workload.trace.GroundTruth;
+import dev.headstart.workload.trace.GroundTruthFile;
 import dev.headstart.workload.trace.TraceExpander;
 import dev.headstart.workload.trace.TraceSummary;
 import java.nio.file.Path;
@@ -67,7 +68,7 @@ public final class Workload {
         scale,
         summary.durationS(),
         summary.events(),
-        GroundTruth.readBeside(file),
+        GroundTruthFile.readBeside(file),
         () -> TraceExpander.open(file, summary, scale),
         ForkJoinPool.commonPool());
   }

@@ -3,12 +3,13 @@ package dev.headstart.simulator.autoscaling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.report.GroundTruth;
+import dev.headstart.report.Report;
 import dev.headstart.simulator.Simulator;
 import dev.headstart.simulator.Trial;
 import dev.headstart.simulator.traffic.Workload;
-import dev.headstart.workload.report.Report;
 import dev.headstart.workload.trace.EventLine;
-import dev.headstart.workload.trace.GroundTruth;
+import dev.headstart.workload.trace.GroundTruthFile;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
@@ -62,8 +63,8 @@ class OverlappingBurstsTest {
       bursts.add(
           new GroundTruth.Burst("m2", "event", onsetMs, onsetMs, onsetMs + 10_000, PEAK_RATE, 0));
     }
-    new GroundTruth(GroundTruth.VERSION, "overlapping", 0, "none", bursts, List.of())
-        .writeBeside(file);
+    GroundTruthFile.writeBeside(
+        file, new GroundTruth(GroundTruth.VERSION, "overlapping", 0, "none", bursts, List.of()));
     return Simulator.createReport(
         Workload.fromFile(file, 1), Trial.ofConfiguredPolicy(HeadstartConfig.DEFAULTS));
   }

@@ -3,13 +3,14 @@ package dev.headstart.simulator.autoscaling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.report.Report;
 import dev.headstart.simulator.Simulator;
 import dev.headstart.simulator.Trial;
 import dev.headstart.simulator.policy.PolicyKind;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.generator.Scenario;
 import dev.headstart.workload.generator.Vocabulary;
-import dev.headstart.workload.report.Report;
+import dev.headstart.workload.trace.GroundTruthFile;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -166,7 +167,7 @@ class SignalPolicyTest {
     StyledTrace trace = new StyledTrace(seed, 2);
     Path file = directory.resolve("styled.jsonl");
     TraceWriter.writeAll(trace, file);
-    trace.getTruth().writeBeside(file);
+    GroundTruthFile.writeBeside(file, trace.getTruth());
     assertThat(simulateWorkload(Workload.fromFile(file, 1)).listFailedWindows())
         .as("%s", trace.getStyle())
         .isEmpty();

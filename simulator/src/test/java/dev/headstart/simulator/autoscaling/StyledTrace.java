@@ -1,8 +1,8 @@
 package dev.headstart.simulator.autoscaling;
 
 import dev.headstart.core.message.MatchEventType;
+import dev.headstart.report.GroundTruth;
 import dev.headstart.workload.trace.EventLine;
-import dev.headstart.workload.trace.GroundTruth;
 import dev.headstart.workload.trace.LineSource;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceLine;

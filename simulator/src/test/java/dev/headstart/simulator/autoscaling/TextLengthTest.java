@@ -3,11 +3,11 @@ package dev.headstart.simulator.autoscaling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.report.Report;
+import dev.headstart.report.TimelineRow;
 import dev.headstart.simulator.Simulator;
 import dev.headstart.simulator.Trial;
 import dev.headstart.simulator.traffic.Workload;
-import dev.headstart.workload.report.Report;
-import dev.headstart.workload.report.TimelineRow;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.report.GroundTruth;
 import dev.headstart.simulator.Outcome;
 import dev.headstart.simulator.Simulator;
 import dev.headstart.simulator.Trial;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.generator.Scenario;
-import dev.headstart.workload.trace.GroundTruth;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;

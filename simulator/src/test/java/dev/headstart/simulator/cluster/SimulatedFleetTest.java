@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.core.config.HeadstartConfig;
-import dev.headstart.workload.report.Report;
+import dev.headstart.report.Report;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;

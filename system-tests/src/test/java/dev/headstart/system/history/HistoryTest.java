@@ -13,18 +13,17 @@ import dev.headstart.client.BatchSender;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.report.RangeReport;
+import dev.headstart.report.Report;
+import dev.headstart.report.ReportSummary;
+import dev.headstart.report.TimelineRow;
 import dev.headstart.system.CommandProcess;
 import dev.headstart.system.TestCluster;
+import dev.headstart.workload.RemoteHistory;
 import dev.headstart.workload.recording.TrafficRecorder;
 import dev.headstart.workload.replay.ReplayResult;
 import dev.headstart.workload.replay.ReplaySettings;
 import dev.headstart.workload.replay.Replayer;
-import dev.headstart.workload.report.RangeReport;
-import dev.headstart.workload.report.RemoteHistory;
-import dev.headstart.workload.report.Report;
-import dev.headstart.workload.report.ReportSummary;
-import dev.headstart.workload.report.TimelineRow;
-import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.TraceSummary;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,7 +84,7 @@ class HistoryTest {
       assertThat(report.matches())
           .usingRecursiveFieldByFieldElementComparatorOnFields("match", "offered", "refused")
           .containsExactlyElementsOf(expected.matches());
-      assertThat(report.events()).extracting(EventLine::event).containsExactly("goal");
+      assertThat(report.events()).extracting(Report.Event::event).containsExactly("goal");
       assertThat(report.decisions()).isNotEmpty();
       assertThat(report.costByReason().values().stream().mapToDouble(cost -> cost).sum())
           .isCloseTo(report.cost().coreSeconds(), within(1e-6));

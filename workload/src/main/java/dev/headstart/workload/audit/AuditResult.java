@@ -1,6 +1,6 @@
 package dev.headstart.workload.audit;
 
-import dev.headstart.workload.report.Report;
+import dev.headstart.report.Report;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

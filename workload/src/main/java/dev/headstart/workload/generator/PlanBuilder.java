@@ -1,9 +1,9 @@
 package dev.headstart.workload.generator;
 
 import dev.headstart.core.message.MatchEventType;
+import dev.headstart.report.GroundTruth;
 import dev.headstart.workload.Names;
 import dev.headstart.workload.trace.EventLine;
-import dev.headstart.workload.trace.GroundTruth;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,11 +1,11 @@
 package dev.headstart.workload.generator;
 
 import dev.headstart.core.message.MatchEventType;
+import dev.headstart.report.GroundTruth;
 import dev.headstart.workload.Names;
 import dev.headstart.workload.generator.SearchTexts.Background;
 import dev.headstart.workload.generator.SearchTexts.RecordedWindow;
 import dev.headstart.workload.trace.EventLine;
-import dev.headstart.workload.trace.GroundTruth;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

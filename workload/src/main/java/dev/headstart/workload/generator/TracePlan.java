@@ -1,9 +1,10 @@
 package dev.headstart.workload.generator;
 
+import dev.headstart.report.GroundTruth;
 import dev.headstart.workload.trace.EventLine;
-import dev.headstart.workload.trace.GroundTruth;
+import dev.headstart.workload.trace.GroundTruthFile;
 import dev.headstart.workload.trace.LineSource;
-import dev.headstart.workload.trace.OutputFiles;
+import dev.headstart.workload.trace.TraceOutputs;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,9 +38,9 @@ public final class TracePlan {
 
   /** Writes the trace and its ground truth, and returns the trace's line count. */
   public long writeFiles(Path traceFile) throws IOException {
-    OutputFiles.prepareGeneratedTrace(traceFile, lineSources);
+    TraceOutputs.prepareGeneratedTrace(traceFile, lineSources);
     long lineCount = TraceWriter.writeAll(openLines(), traceFile);
-    truth.writeBeside(traceFile);
+    GroundTruthFile.writeBeside(traceFile, truth);
     return lineCount;
   }
 

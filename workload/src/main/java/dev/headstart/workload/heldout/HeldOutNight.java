@@ -1,8 +1,8 @@
 package dev.headstart.workload.heldout;
 
 import dev.headstart.core.message.MatchEventType;
+import dev.headstart.report.GroundTruth;
 import dev.headstart.workload.trace.EventLine;
-import dev.headstart.workload.trace.GroundTruth;
 import dev.headstart.workload.trace.LineSource;
 import java.util.ArrayList;
 import java.util.Comparator;

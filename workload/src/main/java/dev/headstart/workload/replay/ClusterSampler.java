@@ -10,9 +10,9 @@ import dev.headstart.core.control.MatchStatus;
 import dev.headstart.core.control.ScalingDecision;
 import dev.headstart.core.history.HistorySource;
 import dev.headstart.core.history.LatencyPage;
-import dev.headstart.workload.report.FleetSample;
-import dev.headstart.workload.report.RemoteHistory;
-import dev.headstart.workload.report.Report;
+import dev.headstart.report.FleetSample;
+import dev.headstart.report.Report;
+import dev.headstart.workload.RemoteHistory;
 import java.io.IOException;
 import java.time.Duration;
 

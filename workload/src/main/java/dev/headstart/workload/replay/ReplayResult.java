@@ -1,8 +1,8 @@
 package dev.headstart.workload.replay;
 
+import dev.headstart.report.Report;
+import dev.headstart.report.ReportSummary;
 import dev.headstart.workload.audit.AuditResult;
-import dev.headstart.workload.report.Report;
-import dev.headstart.workload.report.ReportSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -9,14 +9,15 @@ import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.SettingsStatus;
 import dev.headstart.core.io.ResourceStack;
+import dev.headstart.report.Contract;
+import dev.headstart.report.GroundTruth;
+import dev.headstart.report.RangeReport;
+import dev.headstart.report.Report;
+import dev.headstart.workload.RemoteHistory;
 import dev.headstart.workload.TaskGroup;
 import dev.headstart.workload.audit.AuditResult;
 import dev.headstart.workload.audit.Auditor;
-import dev.headstart.workload.report.Contract;
-import dev.headstart.workload.report.RangeReport;
-import dev.headstart.workload.report.RemoteHistory;
-import dev.headstart.workload.report.Report;
-import dev.headstart.workload.trace.GroundTruth;
+import dev.headstart.workload.trace.GroundTruthFile;
 import dev.headstart.workload.trace.TraceExpander;
 import dev.headstart.workload.trace.TraceReader;
 import dev.headstart.workload.trace.TraceSummary;
@@ -69,7 +70,7 @@ public final class Replayer {
       ClientConfig config, ReplaySettings settings, Consumer<String> progressListener)
       throws IOException, InterruptedException {
     TraceSummary summary = TraceSummary.scanFile(settings.trace());
-    Optional<GroundTruth> truth = GroundTruth.readBeside(settings.trace());
+    Optional<GroundTruth> truth = GroundTruthFile.readBeside(settings.trace());
     TextPool texts = TextPool.loadTexts(settings.textsFile(), settings.ownTextRate());
     try (TraceExpander expander = TraceExpander.open(settings.trace(), summary, settings.scale());
         HeadstartClient client = HeadstartClient.connect(config)) {

@@ -1,11 +1,11 @@
 package dev.headstart.workload.replay;
 
 import dev.headstart.core.control.CostStatus;
+import dev.headstart.report.GroundTruth;
+import dev.headstart.report.Report;
+import dev.headstart.report.ReportBuilder;
 import dev.headstart.workload.audit.AuditResult;
 import dev.headstart.workload.audit.NumberRange;
-import dev.headstart.workload.report.Report;
-import dev.headstart.workload.report.ReportBuilder;
-import dev.headstart.workload.trace.GroundTruth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +48,7 @@ final class ResultAssembler {
     } else if (measurement instanceof Measurement.Stages stages) {
       report.addStages(stages.second(), stages.sumsMs(), stages.count());
     } else if (measurement instanceof Measurement.Event event) {
-      report.addEvent(event.line());
+      report.addEvent(event.line().toReportEvent());
     } else if (measurement instanceof Measurement.Decision decision) {
       report.addDecision(decision.decision());
     } else if (measurement instanceof Measurement.ReplayerDelays delays) {

@@ -2,6 +2,7 @@ package dev.headstart.workload.trace;
 
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
+import dev.headstart.report.Report;
 
 /** A match event, whose name is {@code event}. */
 public record EventLine(long timeMs, String match, String player, String event)
@@ -12,6 +13,10 @@ public record EventLine(long timeMs, String match, String player, String event)
 
   public EventLine(long timeMs, String match, String player, MatchEventType type) {
     this(timeMs, match, player, type.getWireName());
+  }
+
+  public Report.Event toReportEvent() {
+    return new Report.Event(timeMs, match, player, event);
   }
 
   public MatchEvent toMatchEvent() {

@@ -3,6 +3,7 @@ package dev.headstart.workload.trace;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.headstart.core.io.PrivateFiles;
+import dev.headstart.report.OutputFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

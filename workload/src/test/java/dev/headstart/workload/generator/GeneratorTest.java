@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.headstart.core.message.MatchEventType;
+import dev.headstart.report.GroundTruth;
 import dev.headstart.workload.trace.EventLine;
-import dev.headstart.workload.trace.GroundTruth;
+import dev.headstart.workload.trace.GroundTruthFile;
 import dev.headstart.workload.trace.LineSource;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceLine;
@@ -123,9 +124,11 @@ class GeneratorTest {
         .allMatch(
             burst ->
                 burst.warningMs() > 0 && burst.peakMs() + 30_000 <= plan.getDurationS() * 1000L);
-    plan.getTruth().writeBeside(Files.createFile(directory.resolve("trace.jsonl.gz")));
+    GroundTruthFile.writeBeside(
+        Files.createFile(directory.resolve("trace.jsonl.gz")), plan.getTruth());
     Files.createFile(directory.resolve("trace.jsonl"));
-    assertThat(GroundTruth.readBeside(directory.resolve("trace.jsonl"))).contains(plan.getTruth());
+    assertThat(GroundTruthFile.readBeside(directory.resolve("trace.jsonl")))
+        .contains(plan.getTruth());
   }
 
   /** Real tweets: a mean of 77 bytes, and a deflate ratio of 3.1 in blocks of 1,000. */

@@ -2,8 +2,8 @@ package dev.headstart.workload.generator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.report.GroundTruth;
 import dev.headstart.workload.trace.EventLine;
-import dev.headstart.workload.trace.GroundTruth;
 import dev.headstart.workload.trace.LineSource;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceLine;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.headstart.report.GroundTruth;
+import dev.headstart.report.GroundTruth.Burst;
 import dev.headstart.workload.generator.Scenario;
 import dev.headstart.workload.trace.EventLine;
-import dev.headstart.workload.trace.GroundTruth;
-import dev.headstart.workload.trace.GroundTruth.Burst;
 import dev.headstart.workload.trace.LineSource;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceLine;

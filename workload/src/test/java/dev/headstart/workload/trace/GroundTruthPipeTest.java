@@ -2,6 +2,7 @@ package dev.headstart.workload.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.report.GroundTruth;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,8 @@ class GroundTruthPipeTest {
     Path pipe = directory.resolve("night.jsonl");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
 
-    new GroundTruth(GroundTruth.VERSION, "demo", 1, "", List.of(), List.of()).writeBeside(pipe);
+    GroundTruthFile.writeBeside(
+        pipe, new GroundTruth(GroundTruth.VERSION, "demo", 1, "", List.of(), List.of()));
     assertThat(directory.resolve("night.truth.json")).content().contains("demo");
   }
 }

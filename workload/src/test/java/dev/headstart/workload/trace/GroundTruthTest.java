@@ -3,6 +3,7 @@ package dev.headstart.workload.trace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.headstart.report.GroundTruth;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -29,7 +30,7 @@ class GroundTruthTest {
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(trace))) {
       output.write(LINE.formatted("goal").getBytes(StandardCharsets.UTF_8));
     }
-    TRUTH.writeBeside(trace);
+    GroundTruthFile.writeBeside(trace, TRUTH);
   }
 
   @Test
@@ -39,10 +40,10 @@ class GroundTruthTest {
         new GZIPInputStream(Files.newInputStream(directory.resolve("night.jsonl.gz")))) {
       Files.copy(input, plain);
     }
-    assertThat(GroundTruth.readBeside(plain)).contains(TRUTH);
+    assertThat(GroundTruthFile.readBeside(plain)).contains(TRUTH);
 
     Files.writeString(plain, LINE.formatted("corner"));
-    assertThat(GroundTruth.readBeside(plain)).isEmpty();
+    assertThat(GroundTruthFile.readBeside(plain)).isEmpty();
   }
 
   @Test
@@ -51,7 +52,7 @@ class GroundTruthTest {
 
     assertThatThrownBy(
             () ->
-                OutputFiles.prepareGeneratedTrace(
+                TraceOutputs.prepareGeneratedTrace(
                     directory.resolve("night.jsonl"), () -> TraceReader.open(other)))
         .hasMessageContaining("night.truth.json is the ground truth of");
   }
@@ -59,11 +60,11 @@ class GroundTruthTest {
   @Test
   void refusesARecordingOnlyBesideATruthWithoutAHash() throws IOException {
     Path recording = directory.resolve("night.jsonl");
-    OutputFiles.prepareRecording(recording);
-    Path truth = GroundTruth.getPathBeside(recording);
+    TraceOutputs.prepareRecording(recording);
+    Path truth = GroundTruthFile.getPathBeside(recording);
     Files.writeString(truth, Files.readString(truth).replace("trace_sha256", "unknown"));
 
-    assertThatThrownBy(() -> OutputFiles.prepareRecording(recording))
+    assertThatThrownBy(() -> TraceOutputs.prepareRecording(recording))
         .hasMessageContaining("would be judged by");
   }
 }

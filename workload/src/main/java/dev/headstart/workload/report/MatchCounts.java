@@ -1,4 +1,0 @@
-package dev.headstart.workload.report;
-
-/** One match's messages, counted in the second of their scheduled send time. */
-public record MatchCounts(long offered, long refused, long onTime) {}
