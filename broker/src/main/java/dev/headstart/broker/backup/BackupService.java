@@ -47,7 +47,7 @@ public final class BackupService implements AutoCloseable {
         .registerHandlers(context.rpc());
     BackupCalls calls = new BackupCalls(context.rpc(), cluster);
     BackupRoutes routes = new BackupRoutes(router, calls);
-    routes.registerBackupRoutes(new CutCoordinator(calls, shards.getHistory()::getTimeMs));
+    routes.registerBackupRoutes(new CutCoordinator(calls, shards.getClock()));
     routes.registerRestoreRoutes(
         new RestoreCoordinator(
             calls, context.config(), control::restoreSettings, shards::commitGap),

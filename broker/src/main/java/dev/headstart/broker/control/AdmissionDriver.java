@@ -4,6 +4,7 @@ import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.admission.ShardProgress;
 import dev.headstart.autoscaler.admission.WindowStatus;
 import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.shard.ShardService;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
@@ -18,14 +19,17 @@ final class AdmissionDriver implements AutoCloseable {
   private final BrokerContext context;
   private final AdmissionGate gate;
   private final ShardService shards;
+  private final ClusterClock clock;
   private final IntervalTimer timer = new IntervalTimer("admission");
   private final AtomicBoolean isTicking = new AtomicBoolean();
   private long nextProgressMs = Long.MIN_VALUE;
 
-  AdmissionDriver(BrokerContext context, AdmissionGate gate, ShardService shards) {
+  AdmissionDriver(
+      BrokerContext context, AdmissionGate gate, ShardService shards, ClusterClock clock) {
     this.context = context;
     this.gate = gate;
     this.shards = shards;
+    this.clock = clock;
   }
 
   void start() {
@@ -71,7 +75,7 @@ final class AdmissionDriver implements AutoCloseable {
       nextProgressMs = nowMs + AdmissionGate.PROGRESS_INTERVAL_MS;
       gate.recordProgress(listProgress(), nowMs);
     }
-    gate.advanceTime(shards.getHistory().getTimeMs(), nowMs)
+    gate.advanceTime(clock.getTimeMs(), nowMs)
         .ifPresent(notice -> context.rpc().broadcast(ControlMethods.ANNOUNCE_ADMISSION, notice));
   }
 

@@ -18,10 +18,9 @@ import dev.headstart.broker.dispatch.FunctionAllowance;
 import dev.headstart.broker.dispatch.FunctionCalls;
 import dev.headstart.broker.dispatch.FunctionReport;
 import dev.headstart.broker.dispatch.WorkerStatistics;
-import dev.headstart.broker.history.HistoryRecorder;
-import dev.headstart.broker.history.HistoryRoutes;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.ingress.IngressGate;
+import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.ShardStatistics;
@@ -56,6 +55,7 @@ public final class ControlService implements AutoCloseable {
   private final BrokerContext context;
   private final Replication replication;
   private final ShardService shards;
+  private final ClusterClock clock;
   private final Dispatcher dispatcher;
   private final IntervalTimer reportTimer = new IntervalTimer("control-report");
   private final IntervalTimer diskTimer = new IntervalTimer("control-disk");
@@ -71,7 +71,8 @@ public final class ControlService implements AutoCloseable {
   private final AdmissionGate admission;
   private final AdmissionDriver admissionDriver;
   private final ReportRelay relay = new ReportRelay();
-  private final SamplingGate gate;
+  private final AdmissionLimiter limiter;
+  private final IngressGate gate;
   private final BrokerReporter reporter;
   private final ReadinessLogger readinessLogger = new ReadinessLogger();
   private final StatusSource status;
@@ -88,11 +89,13 @@ public final class ControlService implements AutoCloseable {
       Replication replication,
       Supplier<ClusterLayout> layout,
       ShardService shards,
+      ClusterClock clock,
       Dispatcher dispatcher)
       throws IOException {
     this.context = context;
     this.replication = replication;
     this.shards = shards;
+    this.clock = clock;
     this.dispatcher = dispatcher;
     HeadstartConfig config = context.config();
     int brokerId = context.address().id();
@@ -115,7 +118,7 @@ public final class ControlService implements AutoCloseable {
         new TenantTracker(
             config,
             client,
-            shards.getHistory()::getTimeMs,
+            clock,
             diskTimer::executeTask,
             current -> {
               context.tenants().set(current);
@@ -125,21 +128,20 @@ public final class ControlService implements AutoCloseable {
     double initialCeiling = ceilingOverride.getCeiling();
     admission.setCeiling(initialCeiling);
 
-    admissionDriver = new AdmissionDriver(context, admission, shards);
-    history = new HistoryRecorder(brokerId, shards.getHistory());
+    admissionDriver = new AdmissionDriver(context, admission, shards, clock);
+    history = new HistoryRecorder(brokerId, shards.getHistory(), clock);
 
     shadowQueue =
         config.cluster().shadow() ? Optional.of(new ShadowQueue(config, nowMs)) : Optional.empty();
-    gate =
-        new SamplingGate(
-            sampler,
+    limiter =
+        new AdmissionLimiter(
             admission,
-            history,
             admissionDriver::startTicking,
             () -> replication.getBrokers().stream().anyMatch(broker -> broker.id() == brokerId));
+    gate = new IngressGate(new DetectorFeed(sampler), limiter, history);
     reporter = new BrokerReporter(brokerId, sampler, admission, nowMs);
 
-    status = new StatusSource(config, initialCeiling, replication, shards, layout, agents);
+    status = new StatusSource(config, initialCeiling, replication, shards, clock, layout, agents);
     status.recordPid(brokerId, ProcessHandle.current().pid());
   }
 
@@ -148,18 +150,19 @@ public final class ControlService implements AutoCloseable {
       Replication replication,
       Supplier<ClusterLayout> layout,
       ShardService shards,
+      ClusterClock clock,
       Dispatcher dispatcher,
       HttpRouter router)
       throws IOException {
-    ControlService service = new ControlService(context, replication, layout, shards, dispatcher);
+    ControlService service =
+        new ControlService(context, replication, layout, shards, clock, dispatcher);
     ReadinessLogger.checkConfiguredCeiling(context.config());
     service.registerHandlers(context.rpc());
     ControlClient client = service.client;
     router.setTenantSource(service::getTenants, service::hasCurrentTenants);
     StatusRoutes.registerRoutes(router, service.status, client);
     AgentRoutes.registerRoutes(router, service.agents);
-    HistoryRoutes.registerRoutes(router, shards.getHistory(), service::getStatus);
-    EventRoute.registerRoute(router, client, context.config(), shards.getHistory()::getTimeMs);
+    EventRoute.registerRoute(router, client, context.config(), clock);
     new SettingsRoutes(context.config(), client, shards, service.retention, service.tenants)
         .registerRoutes(router);
     replication.register(
@@ -247,13 +250,7 @@ public final class ControlService implements AutoCloseable {
 
   private ControllerRunner openReplica(ReplicatedGroup group, Optional<StateSnapshot> snapshot) {
     ControllerRunner opened =
-        new ControllerRunner(
-            context,
-            group,
-            snapshot,
-            agents,
-            this::getShardStatistics,
-            shards.getHistory()::getTimeMs);
+        new ControllerRunner(context, group, snapshot, agents, this::getShardStatistics, clock);
     opened.startDeciding();
     runner = opened;
     return opened;
@@ -370,7 +367,7 @@ public final class ControlService implements AutoCloseable {
     freshness.recordTick(nowMs);
 
     DispatchStatistics dispatch = dispatcher.getStatistics();
-    AcknowledgementMonitor.Delays delays = gate.pollDelays(nowMs);
+    AcknowledgementMonitor.Delays delays = limiter.pollDelays(nowMs);
     shadowQueue.ifPresent(
         queue -> {
           queue.finishInterval(nowMs);

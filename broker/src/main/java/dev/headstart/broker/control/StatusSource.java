@@ -5,6 +5,7 @@ import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.StatusCalculator;
 import dev.headstart.broker.control.controller.TenantOverview;
 import dev.headstart.broker.history.TenantView;
+import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.HeadstartConfig;
@@ -41,6 +42,7 @@ final class StatusSource {
   private final double initialCeiling;
   private final Replication replication;
   private final ShardService shardService;
+  private final ClusterClock clock;
   private final Supplier<ClusterLayout> layout;
   private final AgentConnections agents;
   private final Map<Integer, Long> pidsByBroker = new ConcurrentHashMap<>();
@@ -52,12 +54,14 @@ final class StatusSource {
       double initialCeiling,
       Replication replication,
       ShardService shardService,
+      ClusterClock clock,
       Supplier<ClusterLayout> layout,
       AgentConnections agents) {
     this.config = config;
     this.initialCeiling = initialCeiling;
     this.replication = replication;
     this.shardService = shardService;
+    this.clock = clock;
     this.layout = layout;
     this.agents = agents;
   }
@@ -97,7 +101,7 @@ final class StatusSource {
     Readiness readiness = checkReadiness(current, shards, statistics, nowMs);
     Optional<ControllerUpdate> update = Optional.ofNullable(received).map(ReceivedUpdate::update);
     return new ClusterStatus(
-        shardService.getHistory().getTimeMs(),
+        clock.getTimeMs(),
         received == null ? null : Long.valueOf(nowMs - received.receivedMs()),
         current == null ? null : current.controller(),
         describeBrokers(),
@@ -194,7 +198,7 @@ final class StatusSource {
           Readiness.Code.DISK_FULL,
           "New batches get 429, because brokers have less free space than storage.min_free_disk.");
     }
-    check.checkClock(shardService.getHistory().getClockStepMs());
+    check.checkClock(clock.getStepMs());
     check.checkLayout(layout.get());
     shards.forEach(shard -> check.checkShard(shard, statistics.get(shard.id())));
     reasonSources.stream()

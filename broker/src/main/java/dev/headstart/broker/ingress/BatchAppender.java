@@ -26,13 +26,15 @@ final class BatchAppender {
   private static final MessageBlockWriter NO_MESSAGES = new MessageBlockWriter(0);
 
   private final ShardService shards;
-  private final IngressGate gate;
+  private final BatchLimiter limiter;
+  private final IngressRecorder recorder;
   private final PacedAppender pacedAppender;
 
   BatchAppender(ShardService shards, IngressGate gate) {
     this.shards = shards;
-    this.gate = gate;
-    pacedAppender = new PacedAppender(shards, gate, System::nanoTime);
+    limiter = gate.limiter();
+    recorder = gate.recorder();
+    pacedAppender = new PacedAppender(shards, limiter, System::nanoTime);
   }
 
   boolean isSavingLargeBatch(String tenant) {
@@ -140,7 +142,7 @@ final class BatchAppender {
               IngressErrors.requireAccepted(attempt.id(), result);
               Receipt receipt = result.receipt();
               if (receipt.refusedMs() != 0 && result.outcome() == Registration.Outcome.NEW) {
-                gate.recordReadmission(batch.getMessageCountsByMatch());
+                recorder.recordReadmission(batch.getMessageCountsByMatch());
               }
               return receipt.keyRules() == attempt.keyRules()
                   ? appender.apply(receipt)
@@ -151,7 +153,7 @@ final class BatchAppender {
                                   attempt, batch, receipt, split.compressBlocks(), isLarge));
             });
     if (!isLarge) {
-      gate.observeSave(save);
+      limiter.observeSave(save);
     }
     return save.thenCompose(unused -> registration)
         .thenApply(Registration::receipt)
@@ -172,7 +174,7 @@ final class BatchAppender {
       boolean isLarge) {
     BatchId id = attempt.id();
     return isLarge
-        ? pacedAppender.appendBlocks(gate.findMainTenant(batch), id, receipt, blocks)
+        ? pacedAppender.appendBlocks(limiter.findMainTenant(batch), id, receipt, blocks)
         : CompletableFuture.allOf(
             blocks.stream()
                 .map(block -> shards.append(id, receipt, block))

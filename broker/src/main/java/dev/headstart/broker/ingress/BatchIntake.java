@@ -46,7 +46,7 @@ final class BatchIntake {
     shardCount = shards.getShardCount();
     chunksOffer = ChunkBodies.formatOffer(shardCount, limits.maxLineSize().bytes());
 
-    RefusalCounter refusals = new RefusalCounter(gate, meters);
+    RefusalCounter refusals = new RefusalCounter(gate.limiter(), meters);
     RecentBatches recentBatches = new RecentBatches(config.storage().idempotencyWindow());
     refuser = new BatchRefuser(shards, gate, refusals, recentBatches);
     writer = new BatchWriter(shards, gate, refuser, recentBatches);

@@ -38,14 +38,16 @@ final class BatchRefuser {
   private static final long MAX_DISK_REFUSAL_DELAY_MS = 300;
 
   private final ShardService shards;
-  private final IngressGate gate;
+  private final BatchSampler sampler;
+  private final IngressRecorder recorder;
   private final RefusalCounter refusals;
   private final RecentBatches recentBatches;
 
   BatchRefuser(
       ShardService shards, IngressGate gate, RefusalCounter refusals, RecentBatches recentBatches) {
     this.shards = shards;
-    this.gate = gate;
+    sampler = gate.sampler();
+    recorder = gate.recorder();
     this.refusals = refusals;
     this.recentBatches = recentBatches;
   }
@@ -85,7 +87,7 @@ final class BatchRefuser {
                             + " may be saved, but this broker has reached limits.max_in_flight_size; retry"));
               }
               if (recentBatches.recordAttempt(id)) {
-                countsByMatch.forEach(gate::sampleCount);
+                countsByMatch.forEach(sampler::sampleCount);
               }
               Map<String, Integer> counts = new HashMap<>();
               countsByMatch.forEach((match, count) -> counts.put(match, (int) Math.round(count)));
@@ -157,7 +159,7 @@ final class BatchRefuser {
             .thenApply(
                 result -> {
                   if (result.outcome() == Registration.Outcome.NEW) {
-                    gate.recordFirstRefusal(reason, countsByMatch);
+                    recorder.recordFirstRefusal(reason, countsByMatch);
                   }
                   long refusedMs = result.receipt().refusedMs();
                   return refusedMs == 0

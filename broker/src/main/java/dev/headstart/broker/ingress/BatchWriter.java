@@ -44,7 +44,8 @@ final class BatchWriter {
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
   private final ShardService shards;
-  private final IngressGate gate;
+  private final BatchSampler sampler;
+  private final BatchLimiter limiter;
   private final BatchAppender appender;
   private final BatchRefuser refuser;
   private final RecentBatches recentBatches;
@@ -58,7 +59,8 @@ final class BatchWriter {
   BatchWriter(
       ShardService shards, IngressGate gate, BatchRefuser refuser, RecentBatches recentBatches) {
     this.shards = shards;
-    this.gate = gate;
+    sampler = gate.sampler();
+    limiter = gate.limiter();
     this.refuser = refuser;
     this.recentBatches = recentBatches;
     appender = new BatchAppender(shards, gate);
@@ -75,7 +77,7 @@ final class BatchWriter {
     }
     long startNs = System.nanoTime();
     CompletableFuture<Receipt> save =
-        admitAndSave(attempt, batch, gate.isLargeBatch(batch), isReported);
+        admitAndSave(attempt, batch, limiter.isLargeBatch(batch), isReported);
     if (RequestIds.isKey(id)) {
       save =
           save.exceptionallyCompose(
@@ -141,7 +143,7 @@ final class BatchWriter {
       return appender.registerAndAppend(attempt, batch, compressBlocks(attempt, batch), isLarge);
     }
     if (isFirstAttempt && !isReported) {
-      gate.sampleBatch(batch);
+      sampler.sampleBatch(batch);
     }
     if (shards.isDiskFull()) {
       return refuseBatch(attempt, batch, isLarge, DISK_REFUSAL);
@@ -159,24 +161,25 @@ final class BatchWriter {
 
   private CompletableFuture<Receipt> admitOrdinaryBatch(BatchAttempt attempt, ParsedBatch batch) {
     int messageCount = batch.getMessageCount();
-    return gate.admitBatch(batch)
+    return limiter
+        .admitBatch(batch)
         .thenCompose(
             refusal ->
                 refusal.isPresent()
                     ? refuseBatch(attempt, batch, false, refusal.get())
                     : CompletableFuture.completedFuture(batch)
                         .thenCompose(admitted -> saveAdmittedBatch(attempt, admitted, false))
-                        .whenComplete((receipt, failure) -> gate.finishBatch(messageCount)));
+                        .whenComplete((receipt, failure) -> limiter.finishBatch(messageCount)));
   }
 
   /** The gate is asked last, because it charges the tenant for a batch that it admits. */
   private CompletableFuture<Receipt> admitLargeBatch(BatchAttempt attempt, ParsedBatch batch) {
-    String tenant = gate.findMainTenant(batch);
+    String tenant = limiter.findMainTenant(batch);
     if (appender.isSavingLargeBatch(tenant) || !tenantsWithLargeBatch.add(tenant)) {
       return refuseBatch(attempt, batch, true, BatchRefuser.SECOND_LARGE_BATCH_REFUSAL);
     }
     return CompletableFuture.completedFuture(batch)
-        .thenApply(gate::admitLargeBatch)
+        .thenApply(limiter::admitLargeBatch)
         .whenComplete(
             (refusal, failure) -> {
               if (failure != null || refusal.isPresent()) {

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * producer's own queue. The first {@code repeated} lines only tell how {@code count} divides among
  * the matches, because the detectors have seen their texts. Nothing is saved.
  */
-record DemandRoute(LimitsConfig limits, IngressGate gate) implements RouteHandler {
+record DemandRoute(LimitsConfig limits, BatchSampler sampler) implements RouteHandler {
   private static final long MAX_COUNT = 1_000_000;
 
   @Override
@@ -38,12 +38,12 @@ record DemandRoute(LimitsConfig limits, IngressGate gate) implements RouteHandle
             ? sample
             : ParsedBatch.parseBody(skipLines(request.getBody(), repeatedCount), limits, 1);
     int sampledCount = newSample.getMessageCount();
-    gate.sampleBatch(newSample);
+    sampler.sampleBatch(newSample);
     if (count > sampledCount) {
       double weight = (double) (count - sampledCount) / sample.getMessageCount();
       sample
           .getMessageCountsByMatch()
-          .forEach((match, matchCount) -> gate.sampleCount(match, matchCount * weight));
+          .forEach((match, matchCount) -> sampler.sampleCount(match, matchCount * weight));
     }
     return CompletableFuture.completedFuture(ApiResponse.ofJson(Map.of("sampled", sampledCount)));
   }

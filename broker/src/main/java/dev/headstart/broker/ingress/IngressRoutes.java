@@ -50,7 +50,10 @@ public final class IngressRoutes implements RouteHandler {
         AccessRole.PRODUCE,
         new TimelineGuard(shards, new PlainRoute(limits, shards, intake, meters)));
     router.addTenantRoute(
-        "POST", "/v1/demand?count&repeated", AccessRole.PRODUCE, new DemandRoute(limits, gate));
+        "POST",
+        "/v1/demand?count&repeated",
+        AccessRole.PRODUCE,
+        new DemandRoute(limits, gate.sampler()));
   }
 
   @Override

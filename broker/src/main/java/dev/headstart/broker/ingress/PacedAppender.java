@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 
 /**
- * Saves a large batch in parts, each once the gate has room for it. Output is in log order, so a
+ * Saves a large batch in parts, each once the limiter has room for it. Output is in log order, so a
  * batch that entered the log whole would delay every later message of its shards. Thread-safe.
  */
 final class PacedAppender {
@@ -60,13 +60,13 @@ final class PacedAppender {
 
   private final LongSupplier clockNs;
   private final ShardService shards;
-  private final IngressGate gate;
+  private final BatchLimiter limiter;
   private final Map<String, Integer> attemptCountsByTenant = new HashMap<>();
 
-  PacedAppender(ShardService shards, IngressGate gate, LongSupplier clockNs) {
+  PacedAppender(ShardService shards, BatchLimiter limiter, LongSupplier clockNs) {
     this.clockNs = clockNs;
     this.shards = shards;
-    this.gate = gate;
+    this.limiter = limiter;
   }
 
   synchronized boolean isIdle(String tenant) {
@@ -128,7 +128,7 @@ final class PacedAppender {
       endAttempt(tenant);
       return;
     }
-    long admittedCount = gate.admitPart((int) remainingCount);
+    long admittedCount = limiter.admitPart((int) remainingCount);
     Map<String, Integer> part = new HashMap<>();
     for (Map.Entry<String, Integer> entry : remainingCounts.entrySet()) {
       int count =
@@ -141,7 +141,7 @@ final class PacedAppender {
       }
     }
     if (!part.isEmpty()) {
-      gate.recordObservation(part);
+      limiter.recordObservation(part);
       listener.accept(part);
     }
     POLL_EXECUTOR.execute(() -> observeNextPart(tenant, remainingCounts, listener));
@@ -178,11 +178,11 @@ final class PacedAppender {
                   });
         });
     CompletableFuture<Void> save = CompletableFuture.allOf(appends);
-    gate.observeSave(save);
+    limiter.observeSave(save);
     return save.thenComposeAsync(
         unused -> {
           // Each block's share is rounded up.
-          gate.refundPart(Math.min(admittedCount, skippedCount.get()));
+          limiter.refundPart(Math.min(admittedCount, skippedCount.get()));
           return appendNextPart(attempt, 0);
         });
   }
@@ -197,7 +197,7 @@ final class PacedAppender {
       // The batch is registered, so it continues whatever the result.
       var unused = shards.checkLimits(KeySource.ofProducer(attempt.id.producer()), attempt.blocks);
     }
-    int admittedCount = gate.admitPart(remainingCount);
+    int admittedCount = limiter.admitPart(remainingCount);
     if (admittedCount > 0) {
       return appendPart(attempt, admittedCount);
     }

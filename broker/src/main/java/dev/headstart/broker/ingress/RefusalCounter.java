@@ -12,11 +12,11 @@ import java.util.Objects;
  * Counts the messages of every 429, for the metrics, the status and the autoscaler. Thread-safe.
  */
 final class RefusalCounter {
-  private final IngressGate gate;
+  private final BatchLimiter limiter;
   private final Map<Refusal.Reason, Counter> counters = new EnumMap<>(Refusal.Reason.class);
 
-  RefusalCounter(IngressGate gate, MeterRegistry meters) {
-    this.gate = gate;
+  RefusalCounter(BatchLimiter limiter, MeterRegistry meters) {
+    this.limiter = limiter;
     for (Refusal.Reason reason : Refusal.Reason.values()) {
       counters.put(
           reason,
@@ -30,6 +30,6 @@ final class RefusalCounter {
   void countRefusal(Refusal refusal, Map<String, ? extends Number> countsByMatch) {
     double messageCount = countsByMatch.values().stream().mapToDouble(Number::doubleValue).sum();
     Objects.requireNonNull(counters.get(refusal.reason())).increment(messageCount);
-    gate.recordRefusal(refusal, messageCount);
+    limiter.recordRefusal(refusal, messageCount);
   }
 }

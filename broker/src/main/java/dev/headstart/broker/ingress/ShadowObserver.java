@@ -8,7 +8,9 @@ import java.util.Optional;
 
 /** Takes batches through sampling and admission only, as a shadow cluster does. Thread-safe. */
 final class ShadowObserver {
-  private final IngressGate gate;
+  private final BatchSampler sampler;
+  private final BatchLimiter limiter;
+  private final IngressRecorder recorder;
   private final PacedAppender pacedAppender;
   private final RefusalCounter refusals;
   private final RecentBatches recentBatches;
@@ -16,29 +18,33 @@ final class ShadowObserver {
   ShadowObserver(
       ShardService shards, IngressGate gate, RefusalCounter refusals, RecentBatches recentBatches) {
     this.recentBatches = recentBatches;
-    this.gate = gate;
+    sampler = gate.sampler();
+    limiter = gate.limiter();
+    recorder = gate.recorder();
     this.refusals = refusals;
-    pacedAppender = new PacedAppender(shards, gate, System::nanoTime);
+    pacedAppender = new PacedAppender(shards, limiter, System::nanoTime);
   }
 
   void observeBatch(BatchId id, ParsedBatch batch, boolean isReported) {
     if (recentBatches.recordAttempt(id)) {
       if (!isReported) {
-        gate.sampleBatch(batch);
+        sampler.sampleBatch(batch);
       }
       Map<String, Integer> counts = batch.getMessageCountsByMatch();
-      if (gate.isLargeBatch(batch)) {
+      if (limiter.isLargeBatch(batch)) {
         observeLargeBatch(batch, counts);
       } else {
-        var unused = gate.admitBatch(batch).thenAccept(refusal -> recordDecision(refusal, batch));
+        var unused =
+            limiter.admitBatch(batch).thenAccept(refusal -> recordDecision(refusal, batch));
       }
     }
   }
 
   private void observeLargeBatch(ParsedBatch batch, Map<String, Integer> counts) {
-    Optional<Refusal> refusal = gate.admitLargeBatch(batch);
+    Optional<Refusal> refusal = limiter.admitLargeBatch(batch);
     if (refusal.isEmpty()
-        && !pacedAppender.observeParts(gate.findMainTenant(batch), counts, gate::recordPart)) {
+        && !pacedAppender.observeParts(
+            limiter.findMainTenant(batch), counts, recorder::recordPart)) {
       refusal = Optional.of(BatchRefuser.SECOND_LARGE_BATCH_REFUSAL);
     }
     if (refusal.isPresent()) {
@@ -47,25 +53,25 @@ final class ShadowObserver {
   }
 
   private void recordDecision(Optional<Refusal> refusal, ParsedBatch batch) {
-    gate.recordObservation(batch.getMessageCountsByMatch());
+    recorder.recordObservation(batch.getMessageCountsByMatch());
     if (refusal.isPresent()) {
       countRefusal(refusal.get(), batch.getMessageCountsByMatch());
     } else {
-      gate.finishBatch(batch.getMessageCount());
+      limiter.finishBatch(batch.getMessageCount());
     }
   }
 
   /** Counts a batch whose body a shadow cluster could not hold as refused. */
   void observeUnreadBatch(BatchId id, Map<String, Double> countsByMatch) {
     if (recentBatches.recordAttempt(id)) {
-      countsByMatch.forEach(gate::sampleCount);
-      gate.recordObservation(countsByMatch);
+      countsByMatch.forEach(sampler::sampleCount);
+      recorder.recordObservation(countsByMatch);
       countRefusal(BatchRefuser.UNREAD_BATCH_REFUSAL, countsByMatch);
     }
   }
 
   private void countRefusal(Refusal refusal, Map<String, ? extends Number> countsByMatch) {
     refusals.countRefusal(refusal, countsByMatch);
-    gate.recordFirstRefusal(refusal.reason(), countsByMatch);
+    recorder.recordFirstRefusal(refusal.reason(), countsByMatch);
   }
 }

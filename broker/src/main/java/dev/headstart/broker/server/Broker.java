@@ -14,6 +14,7 @@ import dev.headstart.broker.control.ClockRoute;
 import dev.headstart.broker.control.ControlService;
 import dev.headstart.broker.dashboard.DashboardRoutes;
 import dev.headstart.broker.dispatch.DispatchService;
+import dev.headstart.broker.history.HistoryRoutes;
 import dev.headstart.broker.http.HealthRoutes;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.http.HttpServer;
@@ -131,6 +132,7 @@ public final class Broker implements AutoCloseable {
                 replication,
                 () -> replication.getView().describeLayout(),
                 shards,
+                shards.getClock(),
                 dispatcher,
                 router));
     resources.add(replication); // State machines close before the services that they call.
@@ -139,6 +141,7 @@ public final class Broker implements AutoCloseable {
     OutputRoutes.registerRoutes(router, config.limits(), shards, meters)
         .addCorrectionsRoute(router, shards.getCorrections());
     MatchRoutes.registerRoutes(router, config, shards, shards.getSeries(), meters);
+    HistoryRoutes.registerRoutes(router, shards.getHistory(), control::getStatus);
     ClusterRoutes.registerRoutes(router, replication.getAdmin(), config.security().isEnabled());
     new UpgradeRoutes(rpc, replication, control::listAgentReports).registerRoutes(router);
     TimelineRoute.registerRoute(router, () -> replication.getView().findTopology());

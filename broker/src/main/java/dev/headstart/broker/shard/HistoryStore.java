@@ -23,11 +23,6 @@ public interface HistoryStore {
     return getTimeMs();
   }
 
-  /** See {@link dev.headstart.broker.rpc.ClusterClock#getStepMs}. */
-  default long getClockStepMs() {
-    return 0;
-  }
-
   CompletableFuture<Void> addNotes(List<HistoryNote> notes);
 
   /** See {@link HistorySource#readNotes}. */

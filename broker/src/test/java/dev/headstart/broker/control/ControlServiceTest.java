@@ -8,6 +8,7 @@ import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.cluster.ClusterService;
 import dev.headstart.broker.dispatch.DispatchService;
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.history.HistoryRoutes;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.http.HttpServer;
 import dev.headstart.broker.ingress.IngressRoutes;
@@ -21,9 +22,9 @@ import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardFixtures;
-import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.routing.DirectShardReports;
+import dev.headstart.broker.shard.routing.ShardRouter;
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.Json;
@@ -89,7 +90,7 @@ class ControlServiceTest {
   private BrokerAddress address;
   private ControlService control;
   private InMemoryReplication replication;
-  private ShardService shards;
+  private ShardRouter shards;
   private volatile ClusterLayout layout = new ClusterLayout(List.of(), List.of());
 
   @BeforeEach
@@ -117,7 +118,9 @@ class ControlServiceTest {
     server = resources.add(HttpServer.start(config, 0, router, meters));
     control =
         resources.add(
-            ControlService.start(context, replication, () -> layout, shards, dispatcher, router));
+            ControlService.start(
+                context, replication, () -> layout, shards, shards.getClock(), dispatcher, router));
+    HistoryRoutes.registerRoutes(router, shards.getHistory(), control::getStatus);
     IngressRoutes.registerRoutes(router, config, shards, control.getIngressGate(), meters);
     resources.add(MetricsRoute.start(router, meters, control::getStatus));
     // Not started: it only adds its gauges.
@@ -509,11 +512,12 @@ class ControlServiceTest {
             config, foreignRpc, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     InMemoryReplication replication = resources.add(new InMemoryReplication(address, 1, directory));
     Dispatcher dispatcher = resources.add(DispatchService.start(context, replication::getBrokers));
-    ShardService shards =
+    ShardRouter shards =
         resources.add(DirectShardReports.startRouter(context, replication, dispatcher));
     HttpRouter routes = new HttpRouter();
     resources.add(
-        ControlService.start(context, replication, () -> layout, shards, dispatcher, routes));
+        ControlService.start(
+            context, replication, () -> layout, shards, shards.getClock(), dispatcher, routes));
     return resources.add(HttpServer.start(config, 0, routes, context.meters()));
   }
 

@@ -1,6 +1,7 @@
 package dev.headstart.broker.history;
 
 import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.broker.control.HistoryRecorder;
 import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.HistoryStore;
@@ -281,7 +282,8 @@ final class SimulatedNight implements HistorySource {
   }
 
   private void startBroker(int brokerId) {
-    recorders[brokerId] = new HistoryRecorder(brokerId, new NoteStore());
+    NoteStore store = new NoteStore();
+    recorders[brokerId] = new HistoryRecorder(brokerId, store, store::getTimeMs);
   }
 
   private void finishInterval() {

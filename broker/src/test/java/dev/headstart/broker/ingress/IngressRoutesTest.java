@@ -38,7 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class IngressRoutesTest implements IngressGate {
+class IngressRoutesTest implements BatchSampler, BatchLimiter, IngressRecorder {
   private static final String ACCEPTED = "{\"accepted\":20}\n";
   private static final String BODY =
       IntStream.range(0, 20)
@@ -46,6 +46,7 @@ class IngressRoutesTest implements IngressGate {
           .collect(joining());
 
   private final TestServer server = new TestServer(HeadstartConfig.DEFAULTS);
+  private final IngressGate gate = new IngressGate(this, this, this);
   private final InMemoryShards shards = new InMemoryShards();
   private final AtomicInteger sampledCount = new AtomicInteger();
   private final AtomicInteger observedSaveCount = new AtomicInteger();
@@ -143,7 +144,7 @@ class IngressRoutesTest implements IngressGate {
   @BeforeEach
   void registerRoutes() {
     IngressRoutes.registerRoutes(
-        server.router, HeadstartConfig.DEFAULTS, shards, this, server.meters);
+        server.router, HeadstartConfig.DEFAULTS, shards, gate, server.meters);
   }
 
   @AfterEach
@@ -240,7 +241,7 @@ class IngressRoutesTest implements IngressGate {
     try (TestServer small = new TestServer(config);
         RawConnection first = small.openConnection();
         RawConnection second = small.openConnection()) {
-      IngressRoutes.registerRoutes(small.router, config, shards, this, small.meters);
+      IngressRoutes.registerRoutes(small.router, config, shards, gate, small.meters);
       fillInFlightBudget(small, List.of(first, second));
 
       assertThat(putChunks(small, "a".repeat(1000), 10).statusCode()).isEqualTo(429);
@@ -303,7 +304,7 @@ class IngressRoutesTest implements IngressGate {
           shadow.router,
           HeadstartConfig.DEFAULTS.with("cluster.shadow", "true"),
           shards,
-          this,
+          gate,
           shadow.meters);
 
       assertThat(
@@ -326,7 +327,7 @@ class IngressRoutesTest implements IngressGate {
     try (TestServer small = new TestServer(config);
         RawConnection first = small.openConnection();
         RawConnection second = small.openConnection()) {
-      IngressRoutes.registerRoutes(small.router, config, shards, this, small.meters);
+      IngressRoutes.registerRoutes(small.router, config, shards, gate, small.meters);
       fillInFlightBudget(small, List.of(first, second));
       byte[] body = BODY.repeat(10).getBytes(UTF_8);
 
@@ -343,7 +344,7 @@ class IngressRoutesTest implements IngressGate {
           shadow.router,
           HeadstartConfig.DEFAULTS.with("cluster.shadow", "true"),
           shards,
-          this,
+          gate,
           shadow.meters);
       partRoom.set(5);
 
@@ -544,7 +545,7 @@ class IngressRoutesTest implements IngressGate {
     try (TestServer small = new TestServer(config);
         RawConnection first = small.openConnection();
         RawConnection second = small.openConnection()) {
-      IngressRoutes.registerRoutes(small.router, config, shards, this, small.meters);
+      IngressRoutes.registerRoutes(small.router, config, shards, gate, small.meters);
       small.sendPut("/v1/producers/p/batches/1", BODY.getBytes(UTF_8));
       fillInFlightBudget(small, List.of(first, second));
 
@@ -584,7 +585,7 @@ class IngressRoutesTest implements IngressGate {
     try (TestServer small = new TestServer(config);
         RawConnection first = small.openConnection();
         RawConnection second = small.openConnection()) {
-      IngressRoutes.registerRoutes(small.router, config, shards, this, small.meters);
+      IngressRoutes.registerRoutes(small.router, config, shards, gate, small.meters);
       fillInFlightBudget(small, List.of(first, second));
       shards.evictRegistrations(80_000_000);
 

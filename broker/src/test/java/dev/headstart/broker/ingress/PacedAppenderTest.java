@@ -19,18 +19,18 @@ class PacedAppenderTest {
 
   @Test
   void eachPartRenewsTheRegistrationAndStopsOnAConflict() {
-    IngressGate gate =
-        (IngressGate)
+    BatchLimiter limiter =
+        (BatchLimiter)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
-                new Class<?>[] {IngressGate.class},
+                new Class<?>[] {BatchLimiter.class},
                 (proxy, method, arguments) ->
                     method.getName().equals("admitPart") ? admitPart() : null);
     ShardBlock block =
         ShardFixtures.encodeBlock(0, ShardFixtures.createMessages(new Random(1), 100, 5));
 
     assertThatThrownBy(
-            new PacedAppender(shards, gate, System::nanoTime)
+            new PacedAppender(shards, limiter, System::nanoTime)
                     .appendBlocks("default", new BatchId("p", 1, 1), Receipt.NONE, List.of(block))
                 ::join)
         .hasMessageContaining("below the producer's latest");

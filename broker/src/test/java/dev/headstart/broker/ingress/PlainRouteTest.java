@@ -83,10 +83,10 @@ class PlainRouteTest {
 
   /** A batch of 1,000 messages is large, and is saved in parts of 300. */
   private IngressGate createGate() {
-    return (IngressGate)
+    Object hooks =
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
-            new Class<?>[] {IngressGate.class},
+            new Class<?>[] {BatchSampler.class, BatchLimiter.class, IngressRecorder.class},
             (proxy, method, arguments) ->
                 switch (method.getName()) {
                   case "admitBatch" -> completedFuture(refusal);
@@ -96,6 +96,7 @@ class PlainRouteTest {
                   case "admitPart" -> Math.min(300, (int) arguments[0]);
                   default -> null;
                 });
+    return new IngressGate((BatchSampler) hooks, (BatchLimiter) hooks, (IngressRecorder) hooks);
   }
 
   private static List<String> createTexts(String prefix, int count) {

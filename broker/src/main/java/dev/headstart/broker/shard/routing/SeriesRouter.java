@@ -53,11 +53,6 @@ final class SeriesRouter implements SeriesService, HistoryStore {
   }
 
   @Override
-  public long getClockStepMs() {
-    return clock.getStepMs();
-  }
-
-  @Override
   public long getConfirmedTimeMs() {
     if (!clock.isConfirmed()) {
       throw new ShardUnavailableException("other brokers have not confirmed this broker's time");

@@ -3,11 +3,9 @@ package dev.headstart.broker.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.signal.MatchDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.ingress.OfferedBatch;
-import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.message.MessageBlockWriter;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +16,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 
-class SamplingGateTest {
+class DetectorFeedTest {
   private record Batch(
       int getMessageCount,
       Map<String, Integer> getMessageCountsByMatch,
@@ -43,12 +41,7 @@ class SamplingGateTest {
     int totalCount = counts.stream().mapToInt(Integer::intValue).sum();
     TrafficSampler sampler = new TrafficSampler("0");
 
-    new SamplingGate(
-            sampler,
-            new AdmissionGate("0", HeadstartConfig.DEFAULTS, 0),
-            /* history= */ null,
-            () -> {},
-            () -> true)
+    new DetectorFeed(sampler)
         .sampleBatch(
             new Batch(
                 totalCount,

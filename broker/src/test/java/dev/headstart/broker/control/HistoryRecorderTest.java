@@ -1,4 +1,4 @@
-package dev.headstart.broker.history;
+package dev.headstart.broker.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,7 +35,7 @@ class HistoryRecorderTest implements HistoryStore {
 
   private final List<List<HistoryNote>> records = new ArrayList<>();
   private long timeMs = TIME_MS;
-  private final HistoryRecorder recorder = new HistoryRecorder(0, this);
+  private final HistoryRecorder recorder = new HistoryRecorder(0, this, this::getTimeMs);
   private boolean isAvailable = true;
 
   @Test
@@ -57,7 +57,7 @@ class HistoryRecorderTest implements HistoryStore {
     isAvailable = false;
     for (int noteIndex = 0; noteIndex < 20; noteIndex++) {
       for (int matchIndex = 0; matchIndex < 64; matchIndex++) {
-        recorder.addRefusal(
+        recorder.recordFirstRefusal(
             Refusal.Reason.CEILING, Map.of("\1".repeat(1000) + matchIndex, noteIndex + 1));
       }
       finishInterval(Optional.empty());
@@ -73,7 +73,7 @@ class HistoryRecorderTest implements HistoryStore {
   @Test
   void writesManyMatchesInSeveralNumberedNotesOfOneSecond() {
     IntStream.range(0, 1000)
-        .forEach(index -> recorder.addRefusal(Refusal.Reason.DISK, Map.of("m" + index, 1)));
+        .forEach(index -> recorder.recordFirstRefusal(Refusal.Reason.DISK, Map.of("m" + index, 1)));
 
     finishInterval(Optional.empty());
     finishInterval(Optional.empty());
@@ -94,7 +94,7 @@ class HistoryRecorderTest implements HistoryStore {
 
   @Test
   void shadowClusterCountsItsOffersWithoutTheDigest() {
-    recorder.addOffer(Map.of("m70", 3));
+    recorder.recordObservation(Map.of("m70", 3));
     timeMs += 1000;
     recorder.finishInterval(
         new TrafficDigest("0", 250, List.of()), () -> null, Optional.empty(), 100L);
@@ -104,7 +104,7 @@ class HistoryRecorderTest implements HistoryStore {
 
   @Test
   void stoppingBrokerStoresItsLastCounts() {
-    recorder.addRefusal(Refusal.Reason.CEILING, Map.of("m1", 3));
+    recorder.recordFirstRefusal(Refusal.Reason.CEILING, Map.of("m1", 3));
     recorder.saveLastCounts();
 
     assertThat(records.get(0).get(0).traffic().get(0).countRefused()).isEqualTo(3);

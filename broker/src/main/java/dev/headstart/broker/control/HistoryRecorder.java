@@ -1,4 +1,4 @@
-package dev.headstart.broker.history;
+package dev.headstart.broker.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -7,6 +7,7 @@ import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.RecentItems;
 import dev.headstart.broker.control.state.RecordedEvent;
+import dev.headstart.broker.ingress.IngressRecorder;
 import dev.headstart.broker.shard.HistoryStore;
 import dev.headstart.core.Json;
 import dev.headstart.core.control.ClusterStatus;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * memory while it is unavailable, and are numbered, so a reader knows of any that are lost.
  * Thread-safe; only {@link #saveLastCounts} blocks.
  */
-public final class HistoryRecorder {
+public final class HistoryRecorder implements IngressRecorder {
   private static final int MAX_MATCHES_PER_NOTE = 256;
 
   /** Any further matches of one second are counted together. */
@@ -63,6 +65,7 @@ public final class HistoryRecorder {
 
   private final int brokerId;
   private final HistoryStore store;
+  private final LongSupplier clockMs;
   private final Map<String, Counts> countsByMatch = new TreeMap<>();
   private final Deque<HistoryNote> unsavedNotes = new ArrayDeque<>();
   private final long runStartMs;
@@ -78,32 +81,34 @@ public final class HistoryRecorder {
   private long notedDecisionCount = -1;
   private boolean isSaving;
 
-  public HistoryRecorder(int brokerId, HistoryStore store) {
+  public HistoryRecorder(int brokerId, HistoryStore store, LongSupplier clockMs) {
+    this.clockMs = clockMs;
     this.brokerId = brokerId;
     this.store = store;
-    startMs = store.getTimeMs();
+    startMs = clockMs.getAsLong();
     runStartMs = startMs;
   }
 
-  public synchronized void addRefusal(
+  @Override
+  public synchronized void recordFirstRefusal(
       Refusal.Reason reason, Map<String, ? extends Number> messageCountsByMatch) {
     messageCountsByMatch.forEach(
         (match, count) ->
             getCounts(match).refused.merge(reason, Math.round(count.doubleValue()), Long::sum));
   }
 
-  /** Counts messages that a shadow cluster has refused or admitted. */
-  public synchronized void addOffer(Map<String, ? extends Number> messageCountsByMatch) {
+  @Override
+  public synchronized void recordObservation(Map<String, ? extends Number> messageCountsByMatch) {
     messageCountsByMatch.forEach((match, count) -> getCounts(match).offered += count.doubleValue());
   }
 
-  /** Counts messages that are saved after a refusal. */
-  public synchronized void addReadmission(Map<String, Integer> messageCountsByMatch) {
+  @Override
+  public synchronized void recordReadmission(Map<String, Integer> messageCountsByMatch) {
     messageCountsByMatch.forEach((match, count) -> getCounts(match).readmitted += count);
   }
 
-  /** Notes a part that a shadow cluster admitted {@code waitMs} after its large batch arrived. */
-  public synchronized void addPart(Map<String, Integer> messageCountsByMatch, long waitMs) {
+  @Override
+  public synchronized void recordPart(Map<String, Integer> messageCountsByMatch, long waitMs) {
     if (waitMs >= MIN_NOTED_WAIT_MS) {
       messageCountsByMatch.forEach(
           (match, count) ->
@@ -130,7 +135,7 @@ public final class HistoryRecorder {
    *
    * @param controlState present on the controller's broker
    * @param simulatedLatencyMs null unless this is a shadow cluster, which counts its offers
-   *     exactly, through {@link #addOffer}
+   *     exactly, through {@link #recordObservation}
    */
   public void finishInterval(
       TrafficDigest digest,
@@ -138,7 +143,7 @@ public final class HistoryRecorder {
       Optional<ControlState> controlState,
       @Nullable Long simulatedLatencyMs) {
     // The timer may run a millisecond before the end of an interval.
-    long nowMs = store.getTimeMs() + 5;
+    long nowMs = clockMs.getAsLong() + 5;
     boolean endsSecond = nowMs / 1000 != startMs / 1000;
     HistoryNote.Sample sample =
         controlState
