@@ -11,7 +11,7 @@ import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.LoadReport;
-import dev.headstart.broker.control.shadow.ShadowQueue;
+import dev.headstart.broker.control.shadow.ScoringModel;
 import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.FunctionAllowance;
@@ -62,7 +62,7 @@ public final class ControlService implements AutoCloseable {
   private final AgentConnections agents = new AgentConnections();
   private final HistoryRecorder history;
 
-  private final Optional<ShadowQueue> shadowQueue;
+  private final ScoringModel scoring;
 
   private final EpochFence fence;
   private final CeilingOverride ceilingOverride;
@@ -131,8 +131,7 @@ public final class ControlService implements AutoCloseable {
     admissionDriver = new AdmissionDriver(context, admission, shards, clock);
     history = new HistoryRecorder(brokerId, shards.getHistory(), clock);
 
-    shadowQueue =
-        config.cluster().shadow() ? Optional.of(new ShadowQueue(config, nowMs)) : Optional.empty();
+    scoring = ScoringModel.create(config, nowMs);
     limiter =
         new AdmissionLimiter(
             admission,
@@ -262,7 +261,7 @@ public final class ControlService implements AutoCloseable {
             AgentMessages.AGENT_REPORT,
             AgentReport.class,
             (connection, report) -> {
-              if (shadowQueue.isEmpty()
+              if (scoring.hasRealWorkers()
                   && agents.registerReport(connection, report, IntervalTimer.getNowMs())) {
                 getRunner().ifPresent(local -> local.acceptAgentReport(report));
               }
@@ -320,7 +319,7 @@ public final class ControlService implements AutoCloseable {
 
   private void acceptAdmissionReport(AdmissionReport report) {
     admission.acceptPeerReport(report, IntervalTimer.getNowMs());
-    shadowQueue.ifPresent(queue -> queue.addMessages(report.admittedCount()));
+    scoring.addMessages(report.admittedCount());
   }
 
   private void requestMissingReports(long nowMs) {
@@ -353,7 +352,7 @@ public final class ControlService implements AutoCloseable {
       if (calls != null && allowance != null) {
         calls.acceptAllowance(allowance);
       }
-      shadowQueue.ifPresent(queue -> queue.setWorkerCount(update.workers().hot()));
+      scoring.setWorkerCount(update.workers().hot());
       if (update.fleet().reserveComplete()
           || update.fleet().reserveReleased()
           || update.phase() != Phase.QUIET) {
@@ -368,11 +367,8 @@ public final class ControlService implements AutoCloseable {
 
     DispatchStatistics dispatch = dispatcher.getStatistics();
     AcknowledgementMonitor.Delays delays = limiter.pollDelays(nowMs);
-    shadowQueue.ifPresent(
-        queue -> {
-          queue.finishInterval(nowMs);
-          reporter.setSimulatedWorkerCount(queue.getWorkerCount());
-        });
+    scoring.finishInterval(nowMs);
+    reporter.setSimulatedWorkerCount(scoring.getSimulatedWorkerCount());
     LoadReport report =
         reporter.createReport(
             getShardStatistics(),
@@ -381,7 +377,7 @@ public final class ControlService implements AutoCloseable {
             delays.longestSaveMs(),
             nowMs);
     workerConnected =
-        shadowQueue.isPresent()
+        !scoring.hasRealWorkers()
             || !dispatch.workers().stream().allMatch(WorkerStatistics::needsReplacement);
     LoadReport admissionOnly =
         new LoadReport(
@@ -393,7 +389,7 @@ public final class ControlService implements AutoCloseable {
             null);
     // No dispatcher sees a simulated worker, so the controller would replace each as unresponsive.
     LoadReport controlReport =
-        shadowQueue.isEmpty()
+        scoring.hasRealWorkers()
             ? report
             : new LoadReport(
                 report.brokerId(),
@@ -425,7 +421,7 @@ public final class ControlService implements AutoCloseable {
         requireNonNull(report.digest()),
         status::getStatus,
         getRunner().filter(ControllerRunner::isLeader).map(ControllerRunner::getState),
-        shadowQueue.map(ShadowQueue::getLatencyMs).orElse(null));
+        scoring.getSimulatedLatencyMs());
     if (++intervalCount % INTERVALS_PER_SECOND == 0) {
       agents.closeIdleConnections(nowMs);
       getRunner()
@@ -436,8 +432,7 @@ public final class ControlService implements AutoCloseable {
   }
 
   private List<ShardStatistics> getShardStatistics() {
-    List<ShardStatistics> statistics = shards.getStatistics();
-    return shadowQueue.map(queue -> queue.simulateStatistics(statistics)).orElse(statistics);
+    return scoring.adjustStatistics(shards.getStatistics());
   }
 
   private Optional<ControllerRunner> getRunner() {

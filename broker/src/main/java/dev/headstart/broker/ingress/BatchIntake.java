@@ -1,8 +1,5 @@
 package dev.headstart.broker.ingress;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
@@ -22,35 +19,23 @@ import org.jspecify.annotations.Nullable;
 
 /** What the routes for messages do once they know a batch and its identity. Thread-safe. */
 final class BatchIntake {
-  private record Answer(int accepted, List<InvalidLineException.Rejection> rejected) {}
-
-  private record ShadowAnswer(
-      boolean saved,
-      int observed,
-      String detail,
-      @Nullable List<InvalidLineException.Rejection> rejected) {}
-
   private final LimitsConfig limits;
-  private final boolean isShadow;
   private final int shardCount;
-  private final String chunksOffer;
 
-  private final BatchWriter writer;
-  private final BatchRefuser refuser;
-  private final ShadowObserver observer;
+  private final BatchSink sink;
   private final UnreadBatchEstimator estimator = new UnreadBatchEstimator();
 
   BatchIntake(HeadstartConfig config, ShardService shards, IngressGate gate, MeterRegistry meters) {
     limits = config.limits();
-    isShadow = config.cluster().shadow();
     shardCount = shards.getShardCount();
-    chunksOffer = ChunkBodies.formatOffer(shardCount, limits.maxLineSize().bytes());
+    String chunksOffer = ChunkBodies.formatOffer(shardCount, limits.maxLineSize().bytes());
 
     RefusalCounter refusals = new RefusalCounter(gate.limiter(), meters);
     RecentBatches recentBatches = new RecentBatches(config.storage().idempotencyWindow());
-    refuser = new BatchRefuser(shards, gate, refusals, recentBatches);
-    writer = new BatchWriter(shards, gate, refuser, recentBatches);
-    observer = new ShadowObserver(shards, gate, refusals, recentBatches);
+    sink =
+        config.cluster().shadow()
+            ? new ShadowSink(gate, refusals, recentBatches, chunksOffer)
+            : new LogSink(shards, gate, refusals, recentBatches, chunksOffer);
   }
 
   /** Parses the body if its Content-Type is the binary one. Any other type means JSON. */
@@ -69,7 +54,7 @@ final class BatchIntake {
   }
 
   /**
-   * Saves {@code parsed}, or only observes it in a shadow cluster.
+   * Checks that the request may send {@code parsed}, and passes it to the sink.
    *
    * @param rejected the skipped lines, or null if the request skips none
    */
@@ -85,51 +70,15 @@ final class BatchIntake {
     BatchAttempt attempt =
         new BatchAttempt(
             id,
-            getAgeMs(request),
+            AttemptParameters.getAgeMs(request),
             KeyRules.CURRENT,
-            BatchSummary.of(batch.getMessageCountsByMatch(), getRefusedMs(request)));
-    ApiResponse response = createResponse(batch.getMessageCount(), rejected);
-    if (isShadow) {
-      observer.observeBatch(id, batch, isReported);
-      return completedFuture(response);
-    }
-    return writer.saveBatch(attempt, batch, isReported).thenApply(saved -> response);
+            BatchSummary.of(
+                batch.getMessageCountsByMatch(), AttemptParameters.getRefusedMs(request)));
+    return sink.appendBatch(attempt, batch, isReported, rejected);
   }
 
   /** Answers a request whose body this broker cannot hold. */
   CompletableFuture<ApiResponse> refuseBody(ApiRequest request, BatchId id, ApiResponse refusal) {
-    if (isShadow) {
-      observer.observeUnreadBatch(id, estimator.estimateCountsByMatch(request));
-      return completedFuture(createResponse(0, null));
-    }
-    return refuser.refuseUnreadBatch(
-        id,
-        estimator.estimateCountsByMatch(request),
-        getAgeMs(request),
-        getRefusedMs(request),
-        refusal);
-  }
-
-  private ApiResponse createResponse(
-      int messageCount, @Nullable List<InvalidLineException.Rejection> rejected) {
-    ApiResponse response;
-    if (isShadow) {
-      String detail = "this is a shadow cluster, which saves no message";
-      response = ApiResponse.ofJson(202, new ShadowAnswer(false, messageCount, detail, rejected));
-    } else if (rejected != null) {
-      response = ApiResponse.ofJson(new Answer(messageCount, rejected));
-    } else {
-      byte[] json = ("{\"accepted\":" + messageCount + "}\n").getBytes(US_ASCII);
-      response = ApiResponse.ofBytes(200, "application/json", json);
-    }
-    return response.withHeader(ChunkBodies.OFFER_HEADER, chunksOffer);
-  }
-
-  private static long getRefusedMs(ApiRequest request) {
-    return request.getWholeNumber("refused_ms", 0);
-  }
-
-  private static long getAgeMs(ApiRequest request) {
-    return request.getWholeNumber("age_ms", BatchAttempt.NO_AGE);
+    return sink.refuseBody(request, id, estimator.estimateCountsByMatch(request), refusal);
   }
 }

@@ -8,16 +8,12 @@ import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardService;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.ObjLongConsumer;
 
 /**
  * Saves a large batch in parts, each once the limiter has room for it. Output is in log order, so a
@@ -26,11 +22,8 @@ import java.util.function.ObjLongConsumer;
 final class PacedAppender {
   private static final long POLL_INTERVAL_MS = 50;
   private static final int MAX_POLLS_WITHOUT_PROGRESS = 200;
-  private static final Executor POLL_EXECUTOR =
+  static final Executor POLL_EXECUTOR =
       CompletableFuture.delayedExecutor(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
-
-  /** An attempt holds its body's share of {@code limits.max_in_flight_size} until it ends. */
-  private static final int MAX_ATTEMPTS_PER_TENANT = 4;
 
   /** Key reservations last 30 s, and a batch can take minutes. */
   static final long KEY_RENEWAL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
@@ -61,7 +54,7 @@ final class PacedAppender {
   private final LongSupplier clockNs;
   private final ShardService shards;
   private final BatchLimiter limiter;
-  private final Map<String, Integer> attemptCountsByTenant = new HashMap<>();
+  private final LargeBatchAttempts attempts = new LargeBatchAttempts();
 
   PacedAppender(ShardService shards, BatchLimiter limiter, LongSupplier clockNs) {
     this.clockNs = clockNs;
@@ -69,82 +62,20 @@ final class PacedAppender {
     this.limiter = limiter;
   }
 
-  synchronized boolean isIdle(String tenant) {
-    return !attemptCountsByTenant.containsKey(tenant);
+  boolean isIdle(String tenant) {
+    return attempts.isIdle(tenant);
   }
 
   /** Completes when {@code blocks} are saved, by any of its attempts. */
   CompletableFuture<Void> appendBlocks(
       String tenant, BatchId id, Receipt receipt, List<ShardBlock> blocks) {
-    if (!tryStartAttempt(tenant)) {
+    if (!attempts.tryStartAttempt(tenant)) {
       throw ApiException.ofUnavailable("this broker is saving too many large batches; retry");
     }
     // An empty part returns the progress of earlier attempts.
     return CompletableFuture.completedFuture(new Attempt(id, receipt, blocks, clockNs.getAsLong()))
         .thenComposeAsync(attempt -> appendRegisteredPart(attempt, 0))
-        .whenComplete((result, failure) -> endAttempt(tenant));
-  }
-
-  /**
-   * Admits a large batch in parts without saving it, as a shadow cluster does, and passes each part
-   * with its wait in milliseconds to {@code listener}. Returns false if too many batches are
-   * waiting.
-   */
-  boolean observeParts(
-      String tenant,
-      Map<String, Integer> countsByMatch,
-      ObjLongConsumer<Map<String, Integer>> listener) {
-    if (!tryStartAttempt(tenant)) {
-      return false;
-    }
-    long startNs = clockNs.getAsLong();
-    observeNextPart(
-        tenant,
-        new HashMap<>(countsByMatch),
-        part ->
-            listener.accept(part, TimeUnit.NANOSECONDS.toMillis(clockNs.getAsLong() - startNs)));
-    return true;
-  }
-
-  private synchronized boolean tryStartAttempt(String tenant) {
-    int attemptCount = attemptCountsByTenant.getOrDefault(tenant, 0);
-    if (attemptCount == MAX_ATTEMPTS_PER_TENANT) {
-      return false;
-    }
-    attemptCountsByTenant.put(tenant, attemptCount + 1);
-    return true;
-  }
-
-  private synchronized void endAttempt(String tenant) {
-    attemptCountsByTenant.computeIfPresent(tenant, (name, count) -> count == 1 ? null : count - 1);
-  }
-
-  private void observeNextPart(
-      String tenant,
-      Map<String, Integer> remainingCounts,
-      Consumer<Map<String, Integer>> listener) {
-    long remainingCount = remainingCounts.values().stream().mapToLong(count -> count).sum();
-    if (remainingCount == 0) {
-      endAttempt(tenant);
-      return;
-    }
-    long admittedCount = limiter.admitPart((int) remainingCount);
-    Map<String, Integer> part = new HashMap<>();
-    for (Map.Entry<String, Integer> entry : remainingCounts.entrySet()) {
-      int count =
-          admittedCount == 0 ? 0 : (int) (admittedCount * entry.getValue() / remainingCount);
-      admittedCount -= count;
-      remainingCount -= entry.getValue();
-      entry.setValue(entry.getValue() - count);
-      if (count > 0) {
-        part.put(entry.getKey(), count);
-      }
-    }
-    if (!part.isEmpty()) {
-      limiter.recordObservation(part);
-      listener.accept(part);
-    }
-    POLL_EXECUTOR.execute(() -> observeNextPart(tenant, remainingCounts, listener));
+        .whenComplete((result, failure) -> attempts.endAttempt(tenant));
   }
 
   /** Each part registers the batch again, so that a later batch of its producer ends it. */

@@ -8,7 +8,7 @@ import java.util.List;
  * The backlog that a shadow cluster would have: what all brokers admit, less what the simulated hot
  * workers score. Every broker computes it from the same reports. Thread-safe.
  */
-public final class ShadowQueue {
+final class ShadowQueue implements ScoringModel {
   private final double workerRate;
   private final long pipelineLatencyMs;
   private int workerCount;
@@ -18,26 +18,35 @@ public final class ShadowQueue {
   private long advancedMs;
   private long backlogSinceMs;
 
-  public ShadowQueue(HeadstartConfig config, long nowMs) {
+  ShadowQueue(HeadstartConfig config, long nowMs) {
     workerRate = config.autoscaler().workerRate().perSecond();
     pipelineLatencyMs = config.simulation().pipelineLatency().toMillis();
     advancedMs = nowMs;
     backlogSinceMs = nowMs;
   }
 
+  @Override
+  public boolean hasRealWorkers() {
+    return false;
+  }
+
+  @Override
   public synchronized void addMessages(double count) {
     reportedCount += count;
   }
 
+  @Override
   public synchronized void setWorkerCount(int count) {
     workerCount = count;
   }
 
-  public synchronized int getWorkerCount() {
+  @Override
+  public synchronized int getSimulatedWorkerCount() {
     return workerCount;
   }
 
   /** Scores the messages of the interval that ends at {@code nowMs}. */
+  @Override
   public synchronized void finishInterval(long nowMs) {
     admittedCount = reportedCount;
     scoredCount =
@@ -47,8 +56,8 @@ public final class ShadowQueue {
     backlogSinceMs = scoredCount < admittedCount ? backlogSinceMs : nowMs;
   }
 
-  /** Returns the latency of a message that is admitted now. */
-  public synchronized long getLatencyMs() {
+  @Override
+  public synchronized Long getSimulatedLatencyMs() {
     double waitMs =
         workerCount == 0
             ? advancedMs - backlogSinceMs
@@ -57,8 +66,9 @@ public final class ShadowQueue {
   }
 
   /** Replaces the counts in the real shards' statistics with equal shares of the simulated ones. */
-  public synchronized List<ShardStatistics> simulateStatistics(List<ShardStatistics> shards) {
-    long latencyMs = getLatencyMs();
+  @Override
+  public synchronized List<ShardStatistics> adjustStatistics(List<ShardStatistics> shards) {
+    long latencyMs = getSimulatedLatencyMs();
     return shards.stream()
         .map(
             shard ->
