@@ -8,17 +8,18 @@ package dev.headstart.autoscaler.signal;
  * correction's slope is measured, because reactions need not fade with the rate.
  */
 final class EarlierTopic {
-  static final double MAX_CONTEXT_WEIGHT = 2;
-  private static final double AVERAGED_INTERVALS = 120;
-  // A smaller fall below the prediction may be sampling noise.
-  private static final double TOLERATED_FALL = 0.05;
 
+  private final DetectorParameters.Topic parameters;
   private final MovingAverage latestShare = new MovingAverage(400);
   private double firstShare;
   private double firstOrdinaryShare;
   private double meanShare;
   private double meanOrdinaryShare;
   private double expectedShare;
+
+  EarlierTopic(DetectorParameters.Topic parameters) {
+    this.parameters = parameters;
+  }
 
   /**
    * Adds one interval.
@@ -36,12 +37,14 @@ final class EarlierTopic {
       meanOrdinaryShare = ordinaryShare;
     }
     meanShare +=
-        textCount == 0 ? 0 : ((double) topicCount / textCount - meanShare) / AVERAGED_INTERVALS;
-    meanOrdinaryShare += (ordinaryShare - meanOrdinaryShare) / AVERAGED_INTERVALS;
+        textCount == 0
+            ? 0
+            : ((double) topicCount / textCount - meanShare) / parameters.averagedIntervals();
+    meanOrdinaryShare += (ordinaryShare - meanOrdinaryShare) / parameters.averagedIntervals();
     double slope =
         (firstShare - meanShare) / (Math.max(0, meanOrdinaryShare - firstOrdinaryShare) + 0.01);
     double fall = Math.max(0, Math.min(slope, 1)) * Math.max(0, ordinaryShare - meanOrdinaryShare);
-    meanShare = Math.min(meanShare, share + fall + TOLERATED_FALL);
+    meanShare = Math.min(meanShare, share + fall + parameters.toleratedFall());
     expectedShare = meanShare - fall;
   }
 
@@ -52,7 +55,7 @@ final class EarlierTopic {
     double contextExcess = Math.max(0, history.context.getShare(feature) - baselineShare);
     double expectedExcess = Math.max(0, expectedShare - baselineShare);
     return new TopicModel.Reference(
-        Math.min(MAX_CONTEXT_WEIGHT, (expectedExcess + 0.01) / (contextExcess + 0.01)),
+        Math.min(parameters.maxContextWeight(), (expectedExcess + 0.01) / (contextExcess + 0.01)),
         1 - Math.max(0, Math.min(expectedExcess, latestShare.getMean() - baselineShare)));
   }
 }

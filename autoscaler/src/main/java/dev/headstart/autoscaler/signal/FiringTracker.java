@@ -14,19 +14,13 @@ import org.jspecify.annotations.Nullable;
  * warning's starts anew, so that the warning gets its own lifetime.
  */
 final class FiringTracker {
-  static final double RELEASE_STRENGTH = 0.5;
-  private static final double FIRST_EVIDENCE_STRENGTH = 0.2;
-  private static final double NEAR_PEAK_FRACTION = 0.55;
-  private static final int SHARE_INTERVALS = 20;
-  private static final long TOLERANCE_MS = 8000;
-  // A smaller rise may be the sampling noise of a steady topic.
-  private static final double RESTART_RISE_OF_WARNING_SHARE = 0.75;
 
+  private final DetectorParameters.Confirmation parameters;
   private final SignalKind signal;
   private final long minDurationMs;
   private final double warningShare;
-  private final double[] shares = new double[SHARE_INTERVALS];
-  private final MovingAverage textCount = new MovingAverage(SHARE_INTERVALS);
+  private final double[] shares;
+  private final MovingAverage textCount;
   private @Nullable TextFiring firing;
   private int shareIndex;
   private long nearPeakMs;
@@ -35,10 +29,17 @@ final class FiringTracker {
   private double lowestShare = Double.MAX_VALUE;
   private boolean strong;
 
-  FiringTracker(SignalKind signal, long minDurationMs, double warningShare) {
+  FiringTracker(
+      DetectorParameters.Confirmation parameters,
+      SignalKind signal,
+      long minDurationMs,
+      double warningShare) {
+    this.parameters = parameters;
     this.signal = signal;
     this.minDurationMs = minDurationMs;
     this.warningShare = warningShare;
+    shares = new double[parameters.shareIntervals()];
+    textCount = new MovingAverage(parameters.shareIntervals());
   }
 
   /**
@@ -48,12 +49,13 @@ final class FiringTracker {
    */
   void addInterval(
       double strength, double share, double strongShare, int addedTextCount, long startMs) {
-    shareIndex = (shareIndex + 1) % SHARE_INTERVALS;
+    shareIndex = (shareIndex + 1) % parameters.shareIntervals();
     shares[shareIndex] = share;
     textCount.addValue(addedTextCount);
     // A signal's duration counts from its first evidence, which in sparse text is long before it
     // fires.
-    if (strength < (firing == null ? FIRST_EVIDENCE_STRENGTH : RELEASE_STRENGTH)) {
+    if (strength
+        < (firing == null ? parameters.firstEvidenceStrength() : parameters.releaseStrength())) {
       // Brief firings in quick succession add up.
       nearPeakMs =
           firing != null && firing.confirmed()
@@ -67,23 +69,23 @@ final class FiringTracker {
       return;
     }
     peakShare = Math.max(peakShare, share);
-    boolean nearPeak = strongShare == 0 || share >= NEAR_PEAK_FRACTION * peakShare;
+    boolean nearPeak = strongShare == 0 || share >= parameters.nearPeakFraction() * peakShare;
     nearPeakMs += nearPeak ? TrafficDigest.INTERVAL_MS : 0;
     double meanShare = 0;
     for (double recentShare : shares) {
-      meanShare += recentShare / SHARE_INTERVALS;
+      meanShare += recentShare / parameters.shareIntervals();
     }
-    double standardError = Math.sqrt(strongShare / (1 + SHARE_INTERVALS * textCount.getMean()));
+    double standardError =
+        Math.sqrt(strongShare / (1 + parameters.shareIntervals() * textCount.getMean()));
     // Otherwise a weak, long signal would pass at some time by chance.
-    strong |= meanShare + (firingMs < TOLERANCE_MS ? standardError : 0) >= strongShare;
+    strong |= meanShare + (firingMs < parameters.toleranceMs() ? standardError : 0) >= strongShare;
     boolean restarts =
         lowestShare < warningShare
             && meanShare
-                >= Math.max(
-                    warningShare, lowestShare + RESTART_RISE_OF_WARNING_SHARE * warningShare);
+                >= Math.max(warningShare, lowestShare + parameters.restartRise() * warningShare);
     if (restarts) {
       lowestShare = Double.MAX_VALUE;
-    } else if (firingMs >= TOLERANCE_MS) {
+    } else if (firingMs >= parameters.toleranceMs()) {
       lowestShare = Math.min(lowestShare, meanShare);
     }
     if (firing != null || strength >= 1) {

@@ -14,13 +14,9 @@ import java.util.Arrays;
  * differs more from drifting texts than the renewed one, for which that quantile is too high.
  */
 final class NoiseFloorEstimator {
-  private static final long MIN_BLOCK_MS = 10_000;
-  private static final double MIN_BLOCK_OBSERVATIONS = 100;
-  private static final int BLOCK_COUNT = 60;
-  private static final int RECENT_BLOCK_COUNT = 2;
-  private static final double QUANTILE = 0.3;
 
-  private final double[] blockShares = new double[BLOCK_COUNT];
+  private final DetectorParameters.NoiseFloor parameters;
+  private final double[] blockShares;
   // Begins with one block of 0, so that a decoy in the first seconds is not the noise floor.
   private long blockCount = 1;
   private long blockMs;
@@ -28,18 +24,25 @@ final class NoiseFloorEstimator {
   private double blockObservationCount;
   private double share;
 
+  NoiseFloorEstimator(DetectorParameters.NoiseFloor parameters) {
+    this.parameters = parameters;
+    blockShares = new double[parameters.blockCount()];
+  }
+
   void addInterval(double excessShare, double observationCount) {
     blockMs += TrafficDigest.INTERVAL_MS;
     blockExcessCount += excessShare * observationCount;
     blockObservationCount += observationCount;
-    if (blockMs >= MIN_BLOCK_MS && blockObservationCount >= MIN_BLOCK_OBSERVATIONS) {
-      blockShares[(int) (blockCount++ % BLOCK_COUNT)] =
+    if (blockMs >= parameters.minBlockMs()
+        && blockObservationCount >= parameters.minBlockObservations()) {
+      blockShares[(int) (blockCount++ % parameters.blockCount())] =
           Math.max(0, blockExcessCount / blockObservationCount);
-      double[] sorted = Arrays.copyOf(blockShares, (int) Math.min(blockCount, BLOCK_COUNT));
+      double[] sorted =
+          Arrays.copyOf(blockShares, (int) Math.min(blockCount, parameters.blockCount()));
       Arrays.sort(sorted);
-      share = sorted[(int) (QUANTILE * sorted.length)];
-      for (int age = 1; age <= RECENT_BLOCK_COUNT; age++) {
-        share = Math.min(share, blockShares[(int) ((blockCount - age) % BLOCK_COUNT)]);
+      share = sorted[(int) (parameters.quantile() * sorted.length)];
+      for (int age = 1; age <= parameters.recentBlockCount(); age++) {
+        share = Math.min(share, blockShares[(int) ((blockCount - age) % parameters.blockCount())]);
       }
       blockMs = 0;
       blockExcessCount = 0;
@@ -49,5 +52,11 @@ final class NoiseFloorEstimator {
 
   double getShare() {
     return share;
+  }
+
+  /** Returns the share that this floor adds to a test's thresholds. */
+  double computeAddedShare(double noiseMargin) {
+    double excess = Math.max(0, share - parameters.toleratedShare());
+    return Math.min(parameters.maxAddedShare(), noiseMargin * excess);
   }
 }

@@ -7,13 +7,6 @@ import java.util.List;
 
 /** One match's texts in four windows, from the latest to the oldest. Not thread-safe. */
 final class TextHistory {
-  private static final int SHORT_INTERVALS = 8;
-  private static final int LONG_INTERVALS = 48;
-  private static final int BASELINE_INTERVALS = 480;
-  static final int MIN_LAG_INTERVALS = 24;
-  private static final int MAX_LAG_INTERVALS = 120;
-  // Bounds the memory of the two old windows, which are long enough to need no more.
-  private static final int STORED_TEXTS_PER_INTERVAL = 32;
 
   final TextWindow shortWindow = new TextWindow(100);
   final TextWindow longWindow = new TextWindow(600);
@@ -26,7 +19,12 @@ final class TextHistory {
 
   private final Deque<List<char[]>> awaitingContext = new ArrayDeque<>();
   private final Deque<List<char[]>> awaitingBaseline = new ArrayDeque<>();
+  private final DetectorParameters.Windows parameters;
   private long intervalCount;
+
+  TextHistory(DetectorParameters.Windows parameters) {
+    this.parameters = parameters;
+  }
 
   /**
    * Adds one interval's texts.
@@ -35,26 +33,28 @@ final class TextHistory {
    * @param ordinary if false, neither these texts nor those of the last 30 s enter the baseline
    */
   void addInterval(List<char[]> texts, int contextLag, boolean ordinary) {
-    shortWindow.addInterval(texts, SHORT_INTERVALS);
-    longWindow.addInterval(texts, LONG_INTERVALS);
+    shortWindow.addInterval(texts, parameters.shortIntervals());
+    longWindow.addInterval(texts, parameters.longIntervals());
     List<char[]> stored = selectEvenly(texts);
-    int lag = Math.max(MIN_LAG_INTERVALS, Math.min(contextLag, MAX_LAG_INTERVALS));
+    int lag =
+        Math.max(parameters.minLagIntervals(), Math.min(contextLag, parameters.maxLagIntervals()));
     awaitingContext.add(stored);
     while (awaitingContext.size() > lag) {
-      context.addInterval(awaitingContext.remove(), lag + MIN_LAG_INTERVALS);
+      context.addInterval(awaitingContext.remove(), lag + parameters.minLagIntervals());
     }
     awaitingBaseline.add(stored);
     if (!ordinary) {
       awaitingBaseline.clear();
     }
     // A new match cannot wait for the full lag.
-    while (awaitingBaseline.size() > Math.min(MAX_LAG_INTERVALS, baseline.getIntervalCount() / 2)) {
-      baseline.addInterval(awaitingBaseline.remove(), BASELINE_INTERVALS);
+    while (awaitingBaseline.size()
+        > Math.min(parameters.maxLagIntervals(), baseline.getIntervalCount() / 2)) {
+      baseline.addInterval(awaitingBaseline.remove(), parameters.baselineIntervals());
     }
   }
 
   private List<char[]> selectEvenly(List<char[]> texts) {
-    int count = Math.min(texts.size(), STORED_TEXTS_PER_INTERVAL);
+    int count = Math.min(texts.size(), parameters.storedTextsPerInterval());
     List<char[]> selected = new ArrayList<>(count);
     // The rotation gives every index the same chance.
     long offset = ++intervalCount;

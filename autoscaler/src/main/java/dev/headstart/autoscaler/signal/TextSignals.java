@@ -20,52 +20,45 @@ import java.util.stream.Stream;
  * <p>Each subset is tested against the baseline, which finds a warning of any shape. While the
  * texts already differ from the baseline, it is also tested against the recent context, which finds
  * a second warning. Only that test may fire once the difference is explained: by a burst, or by
- * having lasted longer than {@code max_lead}.
+ * having lasted longer than {@code max_lead}. {@link TopicState} lists the states.
  */
 public final class TextSignals {
   /** Signals that begin within this time of each other belong to one incident. */
   public static final long SAME_INCIDENT_MS = 5000;
 
-  private static final int MIN_BASELINE_TEXT_COUNT = 50;
-  // Both the long window and the context's lag have then passed the start of a topic.
-  private static final int SETTLING_INTERVALS = 2 * TextHistory.MIN_LAG_INTERVALS;
-  private static final int MAX_TAIL_INTERVALS = 1200;
-  private static final double MIN_NEW_TOPIC_SCORE = 2;
-  private static final double MIN_DILUTION = 0.15;
-  // A token counts from its second occurrence, so a topic of rare tokens shows only in part.
-  private static final double DIFFUSE_TOPIC_COVERAGE = 0.6;
+  private static final DetectorParameters PARAMETERS = DetectorParameters.DEFAULTS;
+  private static final int SETTLING_INTERVALS = PARAMETERS.windows().getSettlingIntervals();
 
   private final SignalsConfig config;
-  private final long maxFiringIntervals;
+  private final TopicTracker topic;
   private final CopyFilter copies = new CopyFilter();
   private final TopicFeatures extractor;
-  private final TextHistory history = new TextHistory();
+  private final TextHistory history = new TextHistory(PARAMETERS.windows());
   private final Map<Subset, TopicDetector> againstBaseline = new EnumMap<>(Subset.class);
   private final Map<Subset, TopicDetector> againstContext = new EnumMap<>(Subset.class);
-  private final EarlierTopic earlierTopic = new EarlierTopic();
+  private final EarlierTopic earlierTopic = new EarlierTopic(PARAMETERS.topic());
   private final MovingAverage sentiment = new MovingAverage(500);
   private final MovingAverage topicShare = new MovingAverage(SETTLING_INTERVALS);
   private final MovingAverage unseenShare = new MovingAverage(SETTLING_INTERVALS);
 
-  private boolean explained;
-  private int topicIntervalCount;
-  private int ordinaryIntervalCount;
   private double ordinaryRate;
   private long incidentStartMs = Long.MIN_VALUE;
 
   public TextSignals(SignalsConfig config, Duration maxLead) {
     this.config = config;
-    maxFiringIntervals = maxLead.toMillis() / TrafficDigest.INTERVAL_MS;
+    topic = new TopicTracker(SETTLING_INTERVALS, maxLead);
     extractor = new TopicFeatures(config);
     long minDurationMs = config.minWarningDuration().toMillis();
     for (Subset subset : Subset.values()) {
       if (subset.signal == SignalKind.KEYWORD || config.sentiment()) {
         againstBaseline.put(
-            subset, new TopicDetector(history, subset, minDurationMs, config.warningShare()));
+            subset,
+            new TopicDetector(PARAMETERS, history, subset, minDurationMs, config.warningShare()));
         // A signal enters the context soon, and so seems shorter than it is.
         againstContext.put(
             subset,
-            new TopicDetector(history, subset, 2 * minDurationMs / 3, config.warningShare()));
+            new TopicDetector(
+                PARAMETERS, history, subset, 2 * minDurationMs / 3, config.warningShare()));
       }
     }
   }
@@ -83,24 +76,28 @@ public final class TextSignals {
       sentiment.addValue(sample.sentiment());
     }
     // The baseline rate absorbs a small rise and a long tail.
-    boolean hasTopic = explained || topicIntervalCount > 0;
+    boolean hasTopic = topic.getState() != TopicState.ORDINARY;
     ordinaryRate = Math.min(hasTopic ? ordinaryRate : Double.MAX_VALUE, rates.getBaselineRate());
     double ordinaryShare =
-        explained ? Math.min(1, ordinaryRate / Math.max(1, rates.getRate(2))) : 1;
-    if (history.baseline.getTextCount() >= MIN_BASELINE_TEXT_COUNT) {
+        topic.getState().isExplained()
+            ? Math.min(1, ordinaryRate / Math.max(1, rates.getRate(2)))
+            : 1;
+    if (history.baseline.getTextCount() >= PARAMETERS.windows().minBaselineTextCount()) {
       long startMs = nowMs <= incidentStartMs + SAME_INCIDENT_MS ? incidentStartMs : nowMs;
       testTexts(texts, ordinaryShare, burstRising, startMs);
       incidentStartMs =
           streamFirings().mapToLong(TextFiring::startMs).reduce(incidentStartMs, Math::max);
     }
 
-    boolean ordinary = updateState(ordinaryShare, burstRising);
+    boolean confirmed = streamFirings(selectDetectors()).anyMatch(TextFiring::confirmed);
+    updateTopic(burstRising);
+    boolean ordinary = !confirmed && mayEnterBaseline(ordinaryShare);
     // A baseline that still lacks an explained topic shows no ordinary share.
-    if (ordinary || !explained) {
+    if (ordinary || !topic.getState().isExplained()) {
       againstBaseline.values().forEach(detector -> detector.updateNoiseFloor(texts.size()));
     }
     // The older a topic, the slower it fades, and the more gradual a warning can be told from it.
-    history.addInterval(texts, topicIntervalCount / 3, ordinary);
+    history.addInterval(texts, topic.getAgeIntervals() / 3, ordinary);
   }
 
   /** Returns the current outputs of these detectors together with those of {@code rates}. */
@@ -119,7 +116,7 @@ public final class TextSignals {
   }
 
   private Map<Subset, TopicDetector> selectDetectors() {
-    return explained ? againstContext : againstBaseline;
+    return topic.getState().isExplained() ? againstContext : againstBaseline;
   }
 
   private static TopicDetector getTokenDetector(Map<Subset, TopicDetector> detectors) {
@@ -144,86 +141,110 @@ public final class TextSignals {
   /** Runs the tests, and marks the texts that belong to {@link Subset#NEW_TOPIC}. */
   private void testTexts(
       List<char[]> texts, double ordinaryShare, boolean burstRising, long startMs) {
-    Thresholds thresholds =
-        new Thresholds(config.minKeywordShare(), config.warningShare(), config.noiseMargin(), 1);
-    Thresholds diffuseThresholds =
-        new Thresholds(
-            thresholds.firing(),
-            DIFFUSE_TOPIC_COVERAGE * thresholds.strong(),
-            config.noiseMargin(),
-            1);
     TopicDetector tokens = getTokenDetector(againstBaseline);
     boolean drifting = tokens.getNoiseFloor() > config.minKeywordShare();
     againstBaseline.values().forEach(detector -> detector.selectEvidenceThreshold(drifting));
     againstContext.values().forEach(detector -> detector.selectEvidenceThreshold(drifting));
-    // A slower test that fires for a confirmed topic would only prolong its alert. Outside a burst,
-    // the other signal may be a second warning, which the context would absorb before its test.
+    testAgainstBaseline(texts, burstRising, startMs);
+    int topicCount = 0;
+    for (int index = 0; index < texts.size(); index++) {
+      if (tokens.model.computeScore(texts.get(index)) > PARAMETERS.topic().minScore()) {
+        texts.set(index, TopicFeatures.markNewTopic(texts.get(index)));
+        topicCount++;
+      }
+    }
+    earlierTopic.addInterval(topicCount, texts.size(), ordinaryShare, topic.getState().isSettled());
+    testAgainstContext(texts, ordinaryShare, startMs);
+  }
+
+  private void testAgainstBaseline(List<char[]> texts, boolean burstRising, long startMs) {
     List<SignalKind> confirmedSignals =
         streamFirings(againstBaseline)
             .filter(TextFiring::confirmed)
             .map(TextFiring::signal)
             .toList();
     for (TopicDetector detector : againstBaseline.values()) {
-      boolean known =
-          burstRising
-              ? !confirmedSignals.isEmpty()
-              : topicIntervalCount > TextHistory.MIN_LAG_INTERVALS
-                  && confirmedSignals.contains(detector.subset.signal);
-      boolean mayFire = (burstRising || !explained) && (!known || detector.getFiring().isPresent());
       boolean diffuse =
           detector.subset == Subset.UNSEEN_TOKENS
               && topicShare.getMean() < unseenShare.getMean() / 2;
+      double coverage = diffuse ? PARAMETERS.confirmation().diffuseTopicCoverage() : 1;
       detector.addTexts(
-          texts, Reference.BASELINE, diffuse ? diffuseThresholds : thresholds, mayFire, startMs);
+          texts,
+          Reference.BASELINE,
+          createThresholds(coverage * config.warningShare(), 1),
+          mayFire(detector, confirmedSignals, burstRising),
+          startMs);
     }
-    topicShare.addValue(tokens.getShare());
+    topicShare.addValue(getTokenDetector(againstBaseline).getShare());
     unseenShare.addValue(requireNonNull(againstBaseline.get(Subset.UNSEEN_TOKENS)).getShare());
-    int topicCount = 0;
-    for (int index = 0; index < texts.size(); index++) {
-      if (tokens.model.computeScore(texts.get(index)) > MIN_NEW_TOPIC_SCORE) {
-        texts.set(index, TopicFeatures.markNewTopic(texts.get(index)));
-        topicCount++;
-      }
+  }
+
+  /** A slower test that began to fire for a confirmed topic would only prolong its alert. */
+  private boolean mayFire(
+      TopicDetector detector, List<SignalKind> confirmedSignals, boolean burstRising) {
+    boolean isFiring = detector.getFiring().isPresent();
+    if (burstRising) {
+      return isFiring || confirmedSignals.isEmpty();
     }
-    // The model takes longer to learn all the tokens of a burst.
-    boolean settled = topicIntervalCount > (explained ? 2 : 1) * SETTLING_INTERVALS;
-    earlierTopic.addInterval(topicCount, texts.size(), ordinaryShare, settled);
-    double dilution = Math.max(MIN_DILUTION, ordinaryShare);
-    // Amid reactions, the share of a warning in their words cannot be measured.
-    double strongShare = 1 - ordinaryShare > 2 * config.warningShare() ? 0 : config.warningShare();
-    Thresholds diluted =
-        new Thresholds(thresholds.firing(), strongShare, config.noiseMargin(), dilution);
+    // The other signal may be a second warning, which the context would absorb before its test.
+    boolean repeatsConfirmedSignal =
+        topic.getAgeIntervals() > PARAMETERS.windows().minLagIntervals()
+            && confirmedSignals.contains(detector.subset.signal);
+    return !topic.getState().isExplained() && (isFiring || !repeatsConfirmedSignal);
+  }
+
+  private void testAgainstContext(List<char[]> texts, double ordinaryShare, long startMs) {
     Reference reference = earlierTopic.computeReference(history);
-    // Before a burst has settled, new tokens show once the context consists of its reactions.
-    boolean hasReactions = explained && reference.contextWeight() < EarlierTopic.MAX_CONTEXT_WEIGHT;
     for (TopicDetector detector : againstContext.values()) {
-      if (settled || (hasReactions && detector.subset.hasTokens())) {
-        detector.addTexts(texts, reference, settled ? diluted : thresholds, true, startMs);
-      } else {
-        detector.resetEvidence();
-      }
-      if (settled) {
-        detector.updateNoiseFloor(texts.size());
+      switch (topic.getState()) {
+        case ORDINARY, EMERGING -> detector.resetEvidence();
+        case BURST_RISING, EARLY_TAIL -> {
+          // New tokens show once the context consists of the burst's reactions.
+          if (detector.subset.hasTokens()
+              && reference.contextWeight() < PARAMETERS.topic().maxContextWeight()) {
+            detector.addTexts(
+                texts, reference, createThresholds(config.warningShare(), 1), true, startMs);
+          } else {
+            detector.resetEvidence();
+          }
+        }
+        case ESTABLISHED, LATE_TAIL -> {
+          detector.addTexts(
+              texts, reference, createDilutedThresholds(ordinaryShare), true, startMs);
+          detector.updateNoiseFloor(texts.size());
+        }
       }
     }
   }
 
-  /** Returns whether the latest texts may enter the baseline. */
-  private boolean updateState(double ordinaryShare, boolean burstRising) {
-    boolean differs =
+  private Thresholds createThresholds(double strongShare, double dilution) {
+    return new Thresholds(config.minKeywordShare(), strongShare, config.noiseMargin(), dilution);
+  }
+
+  private Thresholds createDilutedThresholds(double ordinaryShare) {
+    // Amid reactions, the share of a warning in their words cannot be measured.
+    return createThresholds(
+        1 - ordinaryShare > 2 * config.warningShare() ? 0 : config.warningShare(),
+        Math.max(PARAMETERS.topic().minDilution(), ordinaryShare));
+  }
+
+  private void updateTopic(boolean burstRising) {
+    double releaseStrength = PARAMETERS.confirmation().releaseStrength();
+    topic.addInterval(
+        burstRising,
         againstBaseline.values().stream()
-            .anyMatch(detector -> detector.getStrength() >= FiringTracker.RELEASE_STRENGTH);
-    boolean firing = streamFirings(againstBaseline).findAny().isPresent();
-    boolean confirmed = streamFirings(selectDetectors()).anyMatch(TextFiring::confirmed);
-    ordinaryIntervalCount = differs ? 0 : ordinaryIntervalCount + 1;
-    topicIntervalCount = !burstRising && (explained || firing) ? topicIntervalCount + 1 : 0;
-    explained |= topicIntervalCount > maxFiringIntervals;
-    explained = burstRising || (explained && ordinaryIntervalCount < SETTLING_INTERVALS);
-    // Reactions in the baseline would hide a later warning in the same words.
-    boolean tailEnded =
-        topicIntervalCount > MAX_TAIL_INTERVALS
-            || (topicIntervalCount > 2 * SETTLING_INTERVALS
-                && Math.min(1 - ordinaryShare, topicShare.getMean()) < config.warningShare());
-    return !confirmed && (!explained || tailEnded);
+            .anyMatch(detector -> detector.getStrength() >= releaseStrength),
+        streamFirings(againstBaseline).findAny().isPresent());
+  }
+
+  /** Reactions in the baseline would hide a later warning in the same words. */
+  private boolean mayEnterBaseline(double ordinaryShare) {
+    return switch (topic.getState()) {
+      case ORDINARY, EMERGING, ESTABLISHED -> true;
+      case BURST_RISING, EARLY_TAIL -> false;
+      case LATE_TAIL ->
+          topic.getAgeIntervals() > PARAMETERS.topic().maxTailIntervals()
+              || Math.min(1 - ordinaryShare, topicShare.getMean()) < config.warningShare();
+    };
   }
 }

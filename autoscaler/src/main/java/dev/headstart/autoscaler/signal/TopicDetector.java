@@ -13,16 +13,6 @@ import java.util.Optional;
  * so fires after as many texts as the signal's strength requires.
  */
 final class TopicDetector {
-  private static final double THRESHOLD = 5;
-  // Many ordinary texts have a polarity or a keyword, so chance gives those tests more evidence.
-  private static final double FIXED_FEATURE_THRESHOLD = 6.5;
-  private static final double MAX_STRENGTH = 1.5;
-  // Evidence that takes minutes to accumulate is no warning.
-  private static final double LEAK_PER_INTERVAL = 0.02;
-  // A test for a small share gains little from each text of a large topic in common words.
-  private static final double LARGE_TOPIC_SHARE = 0.22;
-  private static final double TOLERATED_NOISE_FLOOR = 0.012;
-  private static final double MAX_NOISE_SHARE = 0.3;
 
   /**
    * Shares of a match's texts.
@@ -37,21 +27,31 @@ final class TopicDetector {
 
   final Subset subset;
   final TopicModel model;
+  private final DetectorParameters.Evidence parameters;
   private final FiringTracker tracker;
   // Drift affects each subset and reference differently, so no test takes another's floor.
-  private final NoiseFloorEstimator noiseFloor = new NoiseFloorEstimator();
+  private final NoiseFloorEstimator noiseFloor;
   // Both span 1 to 3 s, depending on the number of texts.
   private final MovingAverage excessShare = new MovingAverage(100);
   private final MovingAverage referenceShare = new MovingAverage(100);
-  private double evidenceThreshold = THRESHOLD;
+  private double evidenceThreshold;
   private double smallTopicEvidence;
   private double largeTopicEvidence;
   private boolean firingReported;
 
-  TopicDetector(TextHistory history, Subset subset, long minDurationMs, double warningShare) {
+  TopicDetector(
+      DetectorParameters allParameters,
+      TextHistory history,
+      Subset subset,
+      long minDurationMs,
+      double warningShare) {
     this.subset = subset;
-    model = new TopicModel(history, subset);
-    tracker = new FiringTracker(subset.signal, minDurationMs, warningShare);
+    parameters = allParameters.evidence();
+    evidenceThreshold = parameters.threshold();
+    noiseFloor = new NoiseFloorEstimator(allParameters.noiseFloor());
+    model = new TopicModel(allParameters.model(), history, subset);
+    tracker =
+        new FiringTracker(allParameters.confirmation(), subset.signal, minDurationMs, warningShare);
   }
 
   /**
@@ -66,7 +66,11 @@ final class TopicDetector {
       Thresholds thresholds,
       boolean mayFire,
       long startMs) {
-    double noise = computeNoise(thresholds.noiseMargin());
+    // Drifting topics do not affect the configured keywords.
+    double noise =
+        subset == Subset.CONFIGURED_KEYWORD
+            ? 0
+            : noiseFloor.computeAddedShare(thresholds.noiseMargin());
     double[] ratios = new double[texts.size()];
     if (!texts.isEmpty()) {
       model.setReference(reference);
@@ -81,9 +85,13 @@ final class TopicDetector {
     smallTopicEvidence = addEvidence(smallTopicEvidence, ratios, smallShare, thresholds, noise);
     largeTopicEvidence =
         addEvidence(
-            largeTopicEvidence, ratios, Math.max(smallShare, LARGE_TOPIC_SHARE), thresholds, noise);
+            largeTopicEvidence,
+            ratios,
+            Math.max(smallShare, parameters.largeTopicShare()),
+            thresholds,
+            noise);
     tracker.addInterval(
-        mayFire ? getEvidence() / THRESHOLD : 0,
+        mayFire ? getEvidence() / parameters.threshold() : 0,
         getShare(),
         thresholds.strong() + noise,
         texts.size(),
@@ -110,7 +118,9 @@ final class TopicDetector {
    */
   void selectEvidenceThreshold(boolean drifting) {
     evidenceThreshold =
-        subset.hasFixedFeatures() && !drifting ? FIXED_FEATURE_THRESHOLD : THRESHOLD;
+        subset.hasFixedFeatures() && !drifting
+            ? parameters.fixedFeatureThreshold()
+            : parameters.threshold();
   }
 
   void resetEvidence() {
@@ -139,26 +149,16 @@ final class TopicDetector {
     return Math.max(smallTopicEvidence, largeTopicEvidence);
   }
 
-  /** Returns the share that is added to the thresholds. */
-  private double computeNoise(double noiseMargin) {
-    // Drifting topics do not affect the configured keywords.
-    if (subset == Subset.CONFIGURED_KEYWORD) {
-      return 0;
-    }
-    double excess = Math.max(0, noiseFloor.getShare() - TOLERATED_NOISE_FLOOR);
-    return Math.min(MAX_NOISE_SHARE, noiseMargin * excess);
-  }
-
   /** Returns the new sum of the test for a topic of {@code topicShare}. */
   private double addEvidence(
       double sum, double[] ratios, double topicShare, Thresholds thresholds, double noise) {
     double toleratedShare =
         thresholds.dilution() * Math.max(thresholds.firing() / 3, topicShare / 8) + noise;
     double raisedShare = Math.min(0.95, topicShare + 1.5 * noise);
-    double evidence = -thresholds.dilution() * LEAK_PER_INTERVAL;
+    double evidence = -thresholds.dilution() * parameters.leakPerInterval();
     for (double ratio : ratios) {
       evidence += Math.log((1 + raisedShare * (ratio - 1)) / (1 + toleratedShare * (ratio - 1)));
     }
-    return Math.max(0, Math.min(sum + evidence, MAX_STRENGTH * evidenceThreshold));
+    return Math.max(0, Math.min(sum + evidence, parameters.maxStrength() * evidenceThreshold));
   }
 }

@@ -11,16 +11,8 @@ import java.util.List;
  * which a feature that was selected by chance has no excess.
  */
 final class TopicModel {
-  // The standard score at which a repeated token gets half its weight.
-  private static final double HALF_WEIGHT_SCORE = 2.6;
-  private static final double MAX_WEIGHT = 20;
-  private static final double MIN_TOTAL_SCORE = 8;
-  // Keeps the test from relying on repeated tokens whose whole excess is about this share.
-  private static final double CHANCE_SCORE = 0.007;
-  // A text whose repeated tokens have this likelihood ratio counts towards the topic's share.
-  private static final double MIN_TOPIC_RATIO = 2.2;
-  private static final int REFERENCE_SAMPLE_COUNT = 64;
 
+  private final DetectorParameters.Model parameters;
   private final TextHistory history;
   private final Subset subset;
   private Reference reference = Reference.BASELINE;
@@ -40,7 +32,8 @@ final class TopicModel {
     static final Reference BASELINE = new Reference(0, 1);
   }
 
-  TopicModel(TextHistory history, Subset subset) {
+  TopicModel(DetectorParameters.Model parameters, TextHistory history, Subset subset) {
+    this.parameters = parameters;
     this.history = history;
     this.subset = subset;
   }
@@ -71,8 +64,8 @@ final class TopicModel {
       }
     }
     // An upper bound of the reference's mean score, even if none of its texts has a weight.
-    referenceScore = score + Math.sqrt(variance) + MIN_TOTAL_SCORE * baselineTextShare;
-    referenceScore += subset == Subset.REPEATED_TOKENS ? CHANCE_SCORE : 0;
+    referenceScore = score + Math.sqrt(variance) + parameters.minTotalScore() * baselineTextShare;
+    referenceScore += subset == Subset.REPEATED_TOKENS ? parameters.chanceScore() : 0;
   }
 
   double computeScore(char[] features) {
@@ -98,16 +91,16 @@ final class TopicModel {
 
   private double sampleTopicShare(List<char[]> texts) {
     int count = 0;
-    for (int index = 0; index < REFERENCE_SAMPLE_COUNT; index++) {
+    for (int index = 0; index < parameters.referenceSampleCount(); index++) {
       // The stride is a prime.
       char[] features = texts.get((int) (sampleIndex++ * 104_729 % texts.size()));
       count += isOnTopic(features, 1) ? 1 : 0;
     }
-    return (double) count / REFERENCE_SAMPLE_COUNT;
+    return (double) count / parameters.referenceSampleCount();
   }
 
   private boolean isOnTopic(char[] features, int omittedCount) {
-    double minRatio = subset == Subset.REPEATED_TOKENS ? MIN_TOPIC_RATIO : 0;
+    double minRatio = subset == Subset.REPEATED_TOKENS ? parameters.minTopicRatio() : 0;
     return sumWeights(features, omittedCount) > minRatio * referenceScore;
   }
 
@@ -171,8 +164,9 @@ final class TopicModel {
             * (count + expected - 2 * Math.sqrt(count * expected))
             / (1 + textShare * window.getTextCount())
             / Math.max(0.25, 1 - share);
-    double ratio = squaredScore / (HALF_WEIGHT_SCORE * HALF_WEIGHT_SCORE);
+    double ratio = squaredScore / (parameters.halfWeightScore() * parameters.halfWeightScore());
     double odds = ratio * ratio * ratio;
-    return Math.min(MAX_WEIGHT, odds / (1 + odds) * (count - expected) / (expected + 0.5));
+    return Math.min(
+        parameters.maxWeight(), odds / (1 + odds) * (count - expected) / (expected + 0.5));
   }
 }

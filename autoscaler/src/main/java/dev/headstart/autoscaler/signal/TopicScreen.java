@@ -78,7 +78,8 @@ public final class TopicScreen {
         startMs = nowMs;
         isConfirmed = false;
       }
-      isFiring = strength >= (isFiring ? FiringTracker.RELEASE_STRENGTH : 1);
+      isFiring =
+          strength >= (isFiring ? DetectorParameters.DEFAULTS.confirmation().releaseStrength() : 1);
       isConfirmed |= strength >= 1 && nowMs - startMs >= config.minWarningDuration().toMillis();
     }
   }

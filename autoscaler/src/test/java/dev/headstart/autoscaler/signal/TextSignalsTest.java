@@ -179,7 +179,9 @@ class TextSignalsTest {
 
   @Test
   void startsANewFiringForAWarningAfterALongWeakOne() {
-    FiringTracker tracker = new FiringTracker(SignalKind.KEYWORD, 6500, 0.1);
+    FiringTracker tracker =
+        new FiringTracker(
+            DetectorParameters.DEFAULTS.confirmation(), SignalKind.KEYWORD, 6500, 0.1);
     long warningMs = 60_000;
 
     for (long timeMs = 0; timeMs < warningMs + 10_000; timeMs += TrafficDigest.INTERVAL_MS) {
