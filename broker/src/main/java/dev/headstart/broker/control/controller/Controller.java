@@ -96,7 +96,7 @@ public final class Controller {
     configuredTenants = Tenants.of(config.tenants());
     shardCount = config.cluster().shards();
     maxWorkers = config.autoscaler().maxWorkers();
-    fleetTracker = new FleetTracker(agents, maxWorkers);
+    fleetTracker = new FleetTracker(agents, workerHealth, maxWorkers);
     autoscaler = new Autoscaler(config, AutoscalerState.INITIAL, topics);
     maxWaitMs = AdmissionGate.getMaxWaitMs(config.admission());
     tiers = config.listWarmTiers();
@@ -229,9 +229,8 @@ public final class Controller {
         decision.functions() == null
             ? Map.of()
             : functions.divideDirective(decision.functions().directive(), brokerId);
-    List<String> unhealthyIds = workerHealth.selectReplacements(fleet.workers(), nowMs);
-    recordFailures(fleet.exitedIds(), nowMs);
-    recordFailures(unhealthyIds, nowMs);
+    recordFailures(fleet, WorkerCondition.EXITED, nowMs);
+    recordFailures(fleet, WorkerCondition.UNHEALTHY, nowMs);
     LoadStatus loadStatus = load.measureLoad(decision, shards, nowMs);
     FleetStatus fleetStatus =
         status.describeFleet(
@@ -257,7 +256,7 @@ public final class Controller {
               () -> new LaunchPlacement(fleet, agents, autoscaler::getWorkerRate, nowMs),
               wallClockMs),
           fleet,
-          unhealthyIds,
+          decision,
           wallClockMs,
           nowMs);
     }
@@ -332,8 +331,8 @@ public final class Controller {
         || term.commander.isApplyingCommands(agent, nowMs);
   }
 
-  private void recordFailures(List<String> workerIds, long nowMs) {
-    for (String workerId : workerIds) {
+  private void recordFailures(FleetView fleet, WorkerCondition condition, long nowMs) {
+    for (String workerId : fleet.listWorkerIds(condition)) {
       agents.recordWorkerFailure(
           Objects.requireNonNull(state.fleet().workers().get(workerId)).agentId(), nowMs);
     }
@@ -382,17 +381,14 @@ public final class Controller {
       ControllerTerm acting,
       ProposalBuilder proposal,
       FleetView fleet,
-      List<String> unhealthyIds,
+      Decision decision,
       long wallClockMs,
       long nowMs) {
-    proposal.addFailures(fleet.exitedIds(), "the workers exited or failed to start");
-    proposal.addFailures(unhealthyIds, "the workers are unresponsive, failing or too slow");
-    if (nowMs - listeningSinceMs > AgentTable.EXPIRY_MS) {
-      proposal.addExpiredWorkers(fleet, maxWorkers);
-      recordFailures(fleet.expiredIds(), nowMs);
-      proposal.addLostWorkers(fleet, maxWorkers);
+    boolean hasObservedExpiryPeriod = nowMs - listeningSinceMs > AgentTable.EXPIRY_MS;
+    if (hasObservedExpiryPeriod) {
+      recordFailures(fleet, WorkerCondition.AGENT_EXPIRED, nowMs);
     }
-    proposal.addExcessWorkers(fleet, maxWorkers);
+    proposal.addReleases(new ReleasePlanner(decision, fleet, maxWorkers, hasObservedExpiryPeriod));
     proposal.addRebalancingLaunches(fleet, maxWorkers);
     if (proposal.changesFleet()
         || acting.isCheckpointDue(nowMs)

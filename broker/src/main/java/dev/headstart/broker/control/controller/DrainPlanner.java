@@ -211,7 +211,7 @@ final class DrainPlanner {
                   workerIds.add(workerId);
                 }
               });
-      fleet.exitedIds().forEach(workerIds::remove);
+      fleet.listWorkerIds(WorkerCondition.EXITED).forEach(workerIds::remove);
     }
     return workerIds;
   }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Builds each {@link FleetView}, and remembers when each worker changed state. Not thread-safe. */
 final class FleetTracker {
@@ -25,13 +26,15 @@ final class FleetTracker {
   static final long REPLACEMENT_DELAY_MS = 12_000;
 
   private final AgentTable agents;
+  private final WorkerHealth health;
   private final int maxWorkers;
   private Map<String, Long> previousUnusableSinceMs = Map.of();
   private Map<String, Long> previousUnavailableSinceMs = Map.of();
   private Map<String, PoolWorker> previousWorkers = Map.of();
 
-  FleetTracker(AgentTable agents, int maxWorkers) {
+  FleetTracker(AgentTable agents, WorkerHealth health, int maxWorkers) {
     this.agents = agents;
+    this.health = health;
     this.maxWorkers = maxWorkers;
   }
 
@@ -44,70 +47,95 @@ final class FleetTracker {
     Map<String, Integer> freeSlots = countFreeSlots(usableAgents, intent);
     Map<String, PoolWorker> workers = new LinkedHashMap<>();
     Set<String> unscoredIds = new HashSet<>();
-    List<String> exitedIds = new ArrayList<>();
-    List<String> expiredIds = new ArrayList<>();
+    List<FleetView.IntendedWorker> intended = new ArrayList<>();
     Map<String, Long> unusableSinceMs = new HashMap<>();
     Map<String, Long> unavailableSinceMs = new HashMap<>();
-    List<FleetView.LostWorker> lostWorkers = new ArrayList<>();
     boolean severalRemoteAgents = FleetView.hasSeveralRemoteAgents(usableAgents);
     int existingCount = 0;
     for (WorkerAssignment assignment : intent.workers().values()) {
       String workerId = assignment.intent().workerId();
       AgentTable.Entry agent = agents.getEntry(assignment.agentId());
-      long unusableMs = nowMs - previousUnusableSinceMs.getOrDefault(workerId, nowMs);
-      if (agent == null) {
-        expiredIds.add(workerId);
-      } else if (freeSlots.containsKey(assignment.agentId())) {
+      long sinceMs = previousUnavailableSinceMs.getOrDefault(workerId, nowMs);
+      WorkerCondition condition;
+      if (agent == null || !freeSlots.containsKey(assignment.agentId())) {
+        condition = deriveConditionWithoutAgent(workerId, agent, nowMs);
+      } else {
+        condition = deriveReportedCondition(assignment.intent(), agent, nowMs - sinceMs);
         WorkerReport report = agent.workers().get(workerId);
-        boolean launchApplied =
-            !assignment.intent().launchPosition().isAfter(agent.report().position());
-        if (report == null ? launchApplied : report.state() == WorkerState.STOPPING) {
-          exitedIds.add(workerId);
-          continue;
+        if (condition != WorkerCondition.EXITED) {
+          existingCount++;
+          if (report == null || !report.scored()) {
+            unscoredIds.add(workerId);
+          }
+          if (condition == WorkerCondition.AVAILABLE) {
+            String machineId =
+                Objects.requireNonNullElse(
+                    agent.report().machineId(),
+                    severalRemoteAgents ? assignment.agentId() : workerId);
+            WorkerState state = report == null ? WorkerState.STARTING : report.state();
+            workers.put(
+                workerId,
+                createPoolWorker(
+                    assignment.intent(), state, machineId, agent.report().getZoneName(), nowMs));
+          } else {
+            unavailableSinceMs.put(workerId, sinceMs);
+          }
         }
-        existingCount++;
-        if (report == null || !report.scored()) {
-          unscoredIds.add(workerId);
-        }
-        if (report == null || !report.unavailable()) {
-          WorkerState state = report == null ? WorkerState.STARTING : report.state();
-          String machineId =
-              Objects.requireNonNullElse(
-                  agent.report().machineId(),
-                  severalRemoteAgents ? assignment.agentId() : workerId);
-          workers.put(
-              workerId,
-              createPoolWorker(
-                  assignment.intent(), state, machineId, agent.report().getZoneName(), nowMs));
-          continue;
-        }
-        long sinceMs = previousUnavailableSinceMs.getOrDefault(workerId, nowMs);
-        unavailableSinceMs.put(workerId, sinceMs);
-        if (nowMs - sinceMs >= REPLACEMENT_DELAY_MS) {
-          boolean silent = report.state() == WorkerState.HOT || report.state() == WorkerState.WARM;
-          lostWorkers.add(new FleetView.LostWorker(workerId, silent, sinceMs));
-        }
-      } else if (agent.isReachable(nowMs) && unusableMs > AgentTable.EXPIRY_MS) {
-        expiredIds.add(workerId);
       }
-      unusableSinceMs.put(workerId, previousUnusableSinceMs.getOrDefault(workerId, nowMs));
+      if (condition != WorkerCondition.AVAILABLE && condition != WorkerCondition.EXITED) {
+        unusableSinceMs.put(workerId, previousUnusableSinceMs.getOrDefault(workerId, nowMs));
+      }
+      intended.add(new FleetView.IntendedWorker(workerId, condition, sinceMs));
     }
     previousWorkers = workers;
     previousUnusableSinceMs = unusableSinceMs;
     previousUnavailableSinceMs = unavailableSinceMs;
+    List<PoolWorker> poolWorkers = List.copyOf(workers.values());
+    Set<String> unhealthyIds = Set.copyOf(health.selectReplacements(poolWorkers, nowMs));
+    intended.replaceAll(
+        worker ->
+            unhealthyIds.contains(worker.id())
+                ? new FleetView.IntendedWorker(worker.id(), WorkerCondition.UNHEALTHY, nowMs)
+                : worker);
+    long lostCount = intended.stream().filter(worker -> worker.condition().isLost()).count();
     return new FleetView(
-        List.copyOf(workers.values()),
+        poolWorkers,
         usableAgents,
         freeSlots,
         unscoredIds,
-        exitedIds,
-        expiredIds,
-        lostWorkers,
+        intended,
         (int)
             unusableSinceMs.values().stream()
                 .filter(sinceMs -> nowMs - sinceMs < REPLACEMENT_DELAY_MS)
                 .count(),
-        existingCount - Math.min(lostWorkers.size(), maxWorkers));
+        existingCount - (int) Math.min(lostCount, maxWorkers));
+  }
+
+  /** {@code agent} is unusable, or null if it has expired. */
+  private WorkerCondition deriveConditionWithoutAgent(
+      String workerId, AgentTable.@Nullable Entry agent, long nowMs) {
+    long unusableMs = nowMs - previousUnusableSinceMs.getOrDefault(workerId, nowMs);
+    return agent == null || (agent.isReachable(nowMs) && unusableMs > AgentTable.EXPIRY_MS)
+        ? WorkerCondition.AGENT_EXPIRED
+        : WorkerCondition.UNAVAILABLE;
+  }
+
+  private static WorkerCondition deriveReportedCondition(
+      WorkerIntent intent, AgentTable.Entry agent, long unavailableMs) {
+    WorkerReport report = agent.workers().get(intent.workerId());
+    if (report == null) {
+      boolean isLaunchPending = intent.launchPosition().isAfter(agent.report().position());
+      return isLaunchPending ? WorkerCondition.AVAILABLE : WorkerCondition.EXITED;
+    } else if (report.state() == WorkerState.STOPPING) {
+      return WorkerCondition.EXITED;
+    } else if (!report.unavailable()) {
+      return WorkerCondition.AVAILABLE;
+    } else if (unavailableMs < REPLACEMENT_DELAY_MS) {
+      return WorkerCondition.UNAVAILABLE;
+    }
+    return report.state() == WorkerState.HOT || report.state() == WorkerState.WARM
+        ? WorkerCondition.SILENT
+        : WorkerCondition.CALL_FAILING;
   }
 
   private PoolWorker createPoolWorker(

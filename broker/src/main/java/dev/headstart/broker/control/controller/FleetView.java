@@ -16,28 +16,22 @@ import java.util.Set;
  * @param agents the agents that are reachable and, under an acting controller, apply its commands
  * @param freeSlots the slots of those agents that are neither in use nor promised, by agent id
  * @param unscoredIds workers that may not be suspended, because they have not scored a task yet
- * @param exitedIds intended workers that their agent no longer runs
- * @param expiredIds intended workers whose agent has not reported, or has rejected commands, for
- *     {@link AgentTable#EXPIRY_MS}
- * @param lostWorkers intended workers that their agent has reported unavailable for {@link
- *     FleetTracker#REPLACEMENT_DELAY_MS}
+ * @param intendedWorkers every worker of the intent, with its condition
  * @param uncertainCount intended workers that have only recently left {@code workers}, and may
  *     return
  * @param existingCount intended workers that one of {@code agents} runs or is launching, less up to
- *     {@code max_workers} of {@code lostWorkers}
+ *     {@code max_workers} of the lost ones
  */
 record FleetView(
     List<PoolWorker> workers,
     List<AgentReport> agents,
     Map<String, Integer> freeSlots,
     Set<String> unscoredIds,
-    List<String> exitedIds,
-    List<String> expiredIds,
-    List<LostWorker> lostWorkers,
+    List<IntendedWorker> intendedWorkers,
     int uncertainCount,
     int existingCount) {
-  /** {@code silent} is false if it is a provisioner call that fails or hangs. */
-  record LostWorker(String id, boolean silent, long sinceMs) {}
+  /** {@code unavailableSinceMs} is when its agent first reported it unavailable, or else now. */
+  record IntendedWorker(String id, WorkerCondition condition, long unavailableSinceMs) {}
 
   /** Remote workers end with their agent, so it is a failure domain if another could replace it. */
   static boolean hasSeveralRemoteAgents(List<AgentReport> agents) {
@@ -47,6 +41,18 @@ record FleetView(
   /** Returns whether {@code decision} would launch more workers if it had the slots. */
   static boolean isLaunchLimited(Decision decision) {
     return decision.limits().contains("cold_slots") || decision.limits().contains("max_workers");
+  }
+
+  static int countTargetWorkers(Decision decision) {
+    return (int)
+        Math.ceil(decision.inputs().targetTotalCapacity() / decision.inputs().workerRate());
+  }
+
+  List<String> listWorkerIds(WorkerCondition condition) {
+    return intendedWorkers.stream()
+        .filter(worker -> worker.condition() == condition)
+        .map(IntendedWorker::id)
+        .toList();
   }
 
   boolean hasZones() {
@@ -60,7 +66,7 @@ record FleetView(
   /** Returns whether workers are starting, or {@code decision} or the next one will launch some. */
   boolean isGrowing(Decision decision) {
     return countWorkers(PoolState.STARTING) > 0
-        || !exitedIds.isEmpty()
+        || !listWorkerIds(WorkerCondition.EXITED).isEmpty()
         || decision.actions().stream().anyMatch(action -> action.type() == PoolAction.Type.LAUNCH);
   }
 

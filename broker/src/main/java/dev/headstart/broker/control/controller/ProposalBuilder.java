@@ -3,13 +3,10 @@ package dev.headstart.broker.control.controller;
 import dev.headstart.autoscaler.Decision;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.pool.PoolAction;
-import dev.headstart.autoscaler.pool.PoolState;
-import dev.headstart.autoscaler.pool.PoolWorker;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControllerCheckpoint;
 import dev.headstart.broker.control.state.FleetChange;
 import dev.headstart.core.Json;
-import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.ScalingDecision;
 import dev.headstart.core.control.WorkerIds;
 import java.util.ArrayList;
@@ -57,94 +54,22 @@ final class ProposalBuilder {
     plan.actions().forEach(action -> addAction(action, fleet));
   }
 
-  void addFailures(List<String> workerIds, String reason) {
-    change.failedIds().addAll(workerIds);
-    addExplanation(new ScalingDecision.Actions(0, 0, 0, workerIds.size()), reason);
-  }
-
   /**
-   * Releases the workers of silent agents once the fleet is complete without them. Until then they
-   * cost no slot and may be healthy, because the silence may be this controller's own network
-   * failure. At most {@code maxWorkers} are kept.
+   * Releases the failed and the surplus workers. Excess ones wait for a decision without others.
    */
-  void addExpiredWorkers(FleetView fleet, int maxWorkers) {
-
-    List<String> expiredIds = fleet.expiredIds();
-    addFailures(
-        isFleetComplete(fleet, maxWorkers)
-            ? expiredIds
-            : expiredIds.subList(0, Math.max(0, expiredIds.size() - maxWorkers)),
-        "the workers' agents have stopped reporting or applying commands");
-  }
-
-  /**
-   * Releases unavailable workers once the fleet is complete without them. Silent ones may be
-   * healthy, so until then only as many are released as their replacements need slots. A failing
-   * call counts against a worker only if another one has become hot since.
-   */
-  void addLostWorkers(FleetView fleet, int maxWorkers) {
-    boolean replaced = isFleetComplete(fleet, maxWorkers) && fleet.uncertainCount() == 0;
-    long lastActivationMs =
-        fleet.workers().stream()
-            .filter(worker -> worker.state() == PoolState.HOT)
-            .mapToLong(PoolWorker::stateSinceMs)
-            .max()
-            .orElse(Long.MIN_VALUE);
-    addFailures(
-        fleet.lostWorkers().stream()
-            .filter(worker -> worker.silent() || (replaced && lastActivationMs > worker.sinceMs()))
-            .limit(replaced ? Long.MAX_VALUE : countMissingSlots(fleet, maxWorkers))
-            .map(FleetView.LostWorker::id)
-            .toList(),
-        "the workers are silent or cannot be resumed");
-  }
-
-  /** Returns how many slots of lost workers the target needs, beyond those already released. */
-  private long countMissingSlots(FleetView fleet, int maxWorkers) {
-    if (fleet.countFreeSlots() > 0 || !FleetView.isLaunchLimited(decision)) {
-      return 0;
+  void addReleases(ReleasePlanner releases) {
+    for (WorkerCondition condition : WorkerCondition.values()) {
+      List<String> workerIds = releases.selectReleases(condition);
+      change.failedIds().addAll(workerIds);
+      addExplanation(
+          new ScalingDecision.Actions(0, 0, 0, workerIds.size()), condition.describeWorkers());
     }
-    // The workers' rates differ, so the planner may need more than the mean rate suggests.
-    int neededCount = Math.max(countTargetWorkers(), fleet.workers().size() + 1);
-    int targetCount = Math.min(maxWorkers, Math.max(decision.minHotWorkers(), neededCount));
-    long slotCount = fleet.agents().stream().mapToLong(AgentReport::slots).sum();
-    long lostCount = fleet.lostWorkers().size();
-    // Without a hot worker, the silence may be a network failure that ends before any cold start.
-    long retainedCount =
-        fleet.countWorkers(PoolState.HOT) == 0 ? Math.min(targetCount, slotCount) / 2 : 0;
-    return Math.max(0, lostCount - Math.max(retainedCount, slotCount - targetCount));
-  }
-
-  private int countTargetWorkers() {
-    return (int)
-        Math.ceil(decision.inputs().targetTotalCapacity() / decision.inputs().workerRate());
-  }
-
-  private boolean isFleetComplete(FleetView fleet, int maxWorkers) {
-    return !fleet.isGrowing(decision)
-        && (fleet.countFreeSlots() > 0 || fleet.existingCount() >= maxWorkers);
-  }
-
-  /**
-   * Restores {@code maxWorkers} after replaced workers have returned. The newest idle ones go
-   * first.
-   */
-  void addExcessWorkers(FleetView fleet, int maxWorkers) {
-    int count = fleet.workers().size() - maxWorkers;
-    if (changesFleet() || isDraining || count <= 0) {
-      return;
+    if (!changesFleet() && !isDraining) {
+      List<String> workerIds = releases.selectExcess();
+      change.terminateIds().addAll(workerIds);
+      addExplanation(
+          new ScalingDecision.Actions(0, 0, 0, workerIds.size()), "the fleet exceeds max_workers");
     }
-    List<String> workerIds =
-        fleet.workers().stream()
-            .sorted(
-                Comparator.comparing(
-                    worker ->
-                        worker.state() == PoolState.STARTING || worker.state() == PoolState.WARM))
-            .map(PoolWorker::id)
-            .toList();
-
-    change.terminateIds().addAll(workerIds.subList(maxWorkers, workerIds.size()));
-    addExplanation(new ScalingDecision.Actions(0, 0, 0, count), "the fleet exceeds max_workers");
   }
 
   /** In a quiet phase, launches extra workers on machines that have far less than their share. */
@@ -158,7 +83,7 @@ final class ProposalBuilder {
       return;
     }
     LaunchPlacement placement = placements.get();
-    int targetCount = Math.min(fleet.existingCount(), countTargetWorkers());
+    int targetCount = Math.min(fleet.existingCount(), FleetView.countTargetWorkers(decision));
     change
         .launchAgentIds()
         .addAll(placement.selectRebalancingAgents(targetCount, maxWorkers - fleet.existingCount()));

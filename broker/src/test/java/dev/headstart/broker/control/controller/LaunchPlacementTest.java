@@ -28,8 +28,6 @@ class LaunchPlacementTest {
             Map.of("a", SLOT_COUNT - workerCount, "b", SLOT_COUNT - 9),
             Set.of(),
             List.of(),
-            List.of(),
-            List.of(),
             0,
             workerCount + 9);
     LaunchPlacement placement =
