@@ -1,5 +1,8 @@
 package dev.headstart.replication.ratis;
 
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import org.apache.ratis.server.RaftConfiguration;
 import java.io.IOException;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -16,6 +19,22 @@ import org.apache.ratis.util.ProtoUtils;
  */
 final class JointConsensus {
   private JointConsensus() {}
+
+  /** Returns the new voters and the previous ones, which are empty outside joint consensus. */
+  static List<List<Integer>> listVoterSets(RaftConfiguration configuration, RaftLog log) {
+    Collection<RaftPeer> previousVoters = configuration.getPreviousPeers();
+    // Any entry after a term's first one shows that the first one has committed.
+    if (previousVoters.isEmpty() && configuration.getLogEntryIndex() == log.getNextIndex() - 1) {
+      try {
+        previousVoters = findPreviousVoters(log);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return List.of(
+        RatisTypes.toBrokerIds(configuration.getCurrentPeers()),
+        RatisTypes.toBrokerIds(previousVoters));
+  }
 
   /** Returns the old voters of a joint configuration that may be uncommitted, or an empty list. */
   static List<RaftPeer> findPreviousVoters(RaftLog log) throws IOException {

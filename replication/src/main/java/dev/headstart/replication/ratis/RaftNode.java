@@ -1,5 +1,6 @@
 package dev.headstart.replication.ratis;
 
+import org.apache.ratis.server.RaftConfiguration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -255,11 +256,13 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
             List.of(
                 RatisTypes.toPosition(division.getRaftLog().getLastEntryTermIndex()),
                 context.snapshots().getPosition()));
+    RaftConfiguration configuration = division.getRaftConf();
     return new LogState(
         Math.max(getTerm(), lastEntry.term()),
         lastEntry,
-        RatisTypes.toBrokerIds(division.getRaftConf().getAllPeers()),
-        initialized);
+        RatisTypes.toBrokerIds(configuration.getAllPeers()),
+        initialized,
+        JointConsensus.listVoterSets(configuration, division.getRaftLog()));
   }
 
   /** Also works after {@link #close}, when the result is final. */

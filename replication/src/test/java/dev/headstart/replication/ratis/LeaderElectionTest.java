@@ -81,6 +81,7 @@ class LeaderElectionTest extends RaftTestBase {
     group.sendAppend(0, createAppend(2, 1, 0, joint)).join();
     group.sendAppend(3, createAppend(0, 1, 0, joint)).join();
     RaftNode candidate = group.getNode(0);
+    assertThat(candidate.readLogState(true).voterSets()).containsExactly(NEW_IDS, VOTER_IDS);
 
     // Brokers 1 and 2 never learn of the move, so they can still elect a leader by themselves.
     group.network.deliverOnly(
@@ -99,6 +100,9 @@ class LeaderElectionTest extends RaftTestBase {
         });
     waitUntil("broker 0 has processed replies", () -> replyCount.get() > 10);
     assertThat(group.getLog(0).getLastCommittedIndex()).isZero();
+    assertThat(candidate.readLogState(true).voterSets())
+        .as("after the term's first entry, which lists only the new voters")
+        .containsExactly(NEW_IDS, VOTER_IDS);
 
     candidate.getLeaderOperations().stepDown().join();
     waitUntil(
@@ -111,6 +115,7 @@ class LeaderElectionTest extends RaftTestBase {
     group.commitValue("value");
     waitUntil("broker 1 has the value", () -> group.getAppliedValues(1).contains("value"));
     assertThat(candidate.getCommittedMembers().orElseThrow().brokerIds()).isEqualTo(NEW_IDS);
+    assertThat(candidate.readLogState(true).voterSets()).containsExactly(NEW_IDS);
   }
 
   /** Release 0.1 could leave a deposed leader in this state. */

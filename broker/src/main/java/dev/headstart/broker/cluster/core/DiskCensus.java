@@ -33,14 +33,12 @@ final class DiskCensus {
   private EntryPosition latestCommit = EntryPosition.NONE;
 
   /**
-   * During a resize, the smaller of the sets of voters in {@code placement} and {@code newest}
-   * counts.
+   * During a resize, the smallest set of voters in {@code placement} and {@code newest} counts. A
+   * joint configuration's new voters can have committed later entries that no other log holds.
    */
   DiskCensus(Topology.Placement placement, LogState newest) {
     int voterCount =
-        Math.min(
-            placement.replicaIds().size(),
-            newest.memberIds().isEmpty() ? Integer.MAX_VALUE : newest.memberIds().size());
+        newest.voterSets().stream().map(List::size).reduce(placement.replicaIds().size(), Math::min);
     faultLimit = Math.max(1, ZoneSpread.getFaultLimit(voterCount));
   }
 

@@ -73,8 +73,8 @@ final class RecoveryPlanner {
     replicas.values().removeIf(replica -> replica.log() == null);
     // These are the brokers for which the rejoin guards wait.
     Set<Integer> voterIds = new TreeSet<>(placement.replicaIds());
-    List<Integer> loggedIds = findNewestLog(replicas).map(LogState::memberIds).orElse(List.of());
-    voterIds.addAll(loggedIds);
+    Optional<LogState> newestLog = findNewestLog(replicas);
+    newestLog.ifPresent(log -> voterIds.addAll(log.memberIds()));
     replicas.keySet().retainAll(voterIds);
     boolean hasLeader =
         replicas.values().stream().anyMatch(replica -> replica.leader() && replica.isCaughtUp());
@@ -82,7 +82,12 @@ final class RecoveryPlanner {
     if (!hasLeader) {
       checkOmittedBrokers(view, group, omittedIds, scope.lostIds());
     }
-    checkMajority(view, placement, voterIds, loggedIds, replicas.keySet(), hasLeader);
+    checkMajority(view, placement, voterIds, replicas.keySet(), hasLeader);
+    if (!hasLeader) {
+      for (List<Integer> electorIds : newestLog.orElseThrow().voterSets()) {
+        checkElectors(view, group, electorIds, replicas.keySet());
+      }
+    }
     if (!omittedIds.isEmpty() && replicas.values().stream().noneMatch(RecoveryPlanner::holdsData)) {
       throw new InvalidInputException(
           "the running replicas of %s, on brokers %s, have lost their disks, so only brokers %s can hold its data; start those, with an empty data directory if theirs is lost too, then recover again"
@@ -174,26 +179,38 @@ final class RecoveryPlanner {
       ClusterView view,
       Topology.Placement placement,
       Set<Integer> voterIds,
-      List<Integer> loggedIds,
       Set<Integer> runningIds,
       boolean hasLeader) {
     // During a move, a restarted outgoing or incoming replica does not vote, so all must run.
     boolean isMoving = voterIds.size() > placement.replicaIds().size();
     int majority = placement.replicaIds().size() / 2 + 1;
-    // Around a resize, the newest log names only three of five voters, and those elect the leader.
-    boolean canElect =
-        hasLeader
-            || loggedIds.isEmpty()
-            || 2 * loggedIds.stream().filter(runningIds::contains).count() > loggedIds.size();
-    if (!canElect || runningIds.size() < (isMoving && !hasLeader ? voterIds.size() : majority)) {
+    if (runningIds.size() < (isMoving && !hasLeader ? voterIds.size() : majority)) {
       throw new InvalidInputException(
           "%s has replicas on brokers %s, of which only %s run; start a broker with a lost broker's id and an empty data directory, then recover again"
               .formatted(placement.group(), voterIds, runningIds));
     }
+    checkMachines(view, placement.group(), runningIds, majority);
+  }
+
+  /** During a resize, the newest log can require a majority of three of the five voters. */
+  private static void checkElectors(
+      ClusterView view, GroupId group, List<Integer> electorIds, Set<Integer> runningIds) {
+    List<Integer> runningElectorIds = electorIds.stream().filter(runningIds::contains).toList();
+    int majority = electorIds.size() / 2 + 1;
+    if (runningElectorIds.size() < majority) {
+      throw new InvalidInputException(
+          "an election of %s needs a majority of brokers %s, of which only %s run; start a broker with a lost broker's id and an empty data directory, then recover again"
+              .formatted(group, electorIds, runningElectorIds));
+    }
+    checkMachines(view, group, runningElectorIds, majority);
+  }
+
+  private static void checkMachines(
+      ClusterView view, GroupId group, Collection<Integer> runningIds, int majority) {
     if (view.countMachines(runningIds) < majority) {
       throw new InvalidInputException(
           "the running replicas of %s, on brokers %s, share one machine; start one on another machine, then recover again"
-              .formatted(placement.group(), runningIds));
+              .formatted(group, runningIds));
     }
   }
 

@@ -67,6 +67,24 @@ class FiveVoterGuardTest {
     assertThat(guard.getWaitReason()).isEqualTo("3 replicas have lost their disks");
   }
 
+  /** Brokers 0 and 1 alone can have committed the final configuration, and entries after it. */
+  @Test
+  void twoEmptyDisksDoNotRejoinWhileTheGroupShrinksToThree() {
+    LogState jointLog =
+        new LogState(
+            4, new EntryPosition(4, 90), MEMBER_IDS, true, List.of(List.of(0, 1, 2), MEMBER_IDS));
+    guard.recordReport(new Incarnation(1, 2, 0), EMPTY_LOG, DiskStatus.UNPROVEN);
+    for (int id : List.of(2, 3, 4)) {
+      guard.recordReport(new Incarnation(id, 1, 0), jointLog, DiskStatus.REJOINED);
+    }
+
+    assertThat(guard.computeFloor(EMPTY_LOG, PLACEMENT, null)).isNull();
+    assertThat(guard.getWaitReason()).isEqualTo("2 replicas have lost their disks");
+
+    guard.recordReport(new Incarnation(1, 3, 0), jointLog, DiskStatus.REJOINED);
+    assertThat(guard.computeFloor(EMPTY_LOG, PLACEMENT, null)).as("one empty disk").isNotNull();
+  }
+
   /**
    * Lets a second pass. Each of {@code brokerIds} then reports a log that is committed up to {@code
    * index}.

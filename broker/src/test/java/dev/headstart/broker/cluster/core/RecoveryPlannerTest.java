@@ -25,6 +25,9 @@ import org.junit.jupiter.api.Test;
 class RecoveryPlannerTest {
   private static final GroupId SHARD = GroupId.ofShard(0);
   private static final List<Integer> VOTER_IDS = List.of(0, 1, 2);
+  private static final List<Integer> FIVE_IDS = List.of(0, 1, 2, 3, 4);
+  private static final LogState JOINT_LOG =
+      new LogState(3, new EntryPosition(3, 50), FIVE_IDS, true, List.of(VOTER_IDS, FIVE_IDS));
   private static final LogState EMPTY_LOG = new LogState(0, EntryPosition.NONE, VOTER_IDS, false);
   private static final long RECOVERY_ID = 42;
 
@@ -106,22 +109,41 @@ class RecoveryPlannerTest {
 
   @Test
   void needsAMajorityOfTheThreeVotersThatTheNewestLogNames() throws IOException {
-    cluster.brokers.add(new ViewBuilder.Broker());
-    cluster.brokers.get(4).machineId = "machine-4";
-    cluster.setMemberState(4, Topology.MemberState.ACTIVE);
-    List<Integer> fiveIds = List.of(0, 1, 2, 3, 4);
-    cluster.placeGroup(SHARD, 0, fiveIds);
-    cluster.placeGroup(GroupId.CONTROL, 0, fiveIds);
+    placeOnFiveBrokers();
     setWaitingLog(0, createLog(3, 50));
     List.of(3, 4)
-        .forEach(id -> setWaitingLog(id, new LogState(3, new EntryPosition(3, 49), fiveIds, true)));
+        .forEach(id -> setWaitingLog(id, new LogState(3, new EntryPosition(3, 49), FIVE_IDS, true)));
     stopBroker(1);
     stopBroker(2);
-    assertThatThrownBy(this::planRecovery).hasMessageContaining("of which only [0, 3, 4] run");
+    assertThatThrownBy(this::planRecovery).hasMessageContaining("a majority of brokers [0, 1, 2], of which only [0] run");
 
     cluster.brokers.get(1).silenceNs = 0;
     setWaitingLog(1, EMPTY_LOG);
     assertThat(planRecovery().get(0).missingIds()).containsExactly(1, 2);
+  }
+
+  @Test
+  void needsAMajorityOfBothVoterSetsOfAJointConfiguration() throws IOException {
+    placeOnFiveBrokers();
+    List.of(0, 3, 4).forEach(id -> setWaitingLog(id, JOINT_LOG));
+    stopBroker(1);
+    stopBroker(2);
+    assertThatThrownBy(this::planRecovery)
+        .hasMessageContaining("a majority of brokers [0, 1, 2], of which only [0] run");
+
+    cluster.brokers.get(1).silenceNs = 0;
+    setWaitingLog(1, EMPTY_LOG);
+    assertThat(planRecovery().get(0).missingIds()).containsExactly(1, 2);
+  }
+
+  @Test
+  void needsTheMajorityOfEachVoterSetOnDifferentMachines() {
+    placeOnFiveBrokers();
+    FIVE_IDS.forEach(id -> setWaitingLog(id, JOINT_LOG));
+    stopBroker(2);
+    cluster.brokers.get(1).machineId = cluster.brokers.get(0).machineId;
+
+    assertThatThrownBy(this::planRecovery).hasMessageContaining("[0, 1], share one machine");
   }
 
   @Test
@@ -247,6 +269,14 @@ class RecoveryPlannerTest {
       }
     }
     assertThat(command.getSteps()).hasSize(1);
+  }
+
+  private void placeOnFiveBrokers() {
+    cluster.brokers.add(new ViewBuilder.Broker());
+    cluster.brokers.get(4).machineId = "machine-4";
+    cluster.setMemberState(4, Topology.MemberState.ACTIVE);
+    cluster.placeGroup(SHARD, 0, FIVE_IDS);
+    cluster.placeGroup(GroupId.CONTROL, 0, FIVE_IDS);
   }
 
   private static RecoveryCommand createCommand() {
