@@ -58,6 +58,9 @@ A scoring holder is still the chunk's writer, which has it in memory. The client
 | New lanes' leaders were spread only after another 30 s. | A lane's first leader may be moved at once. | 3 to 12 brokers: 64 s before, 36 s after, of which 30 s are `rebalance_after`. |
 | A drain did not start for 96 s, because real tweets kept one of seven matches on alert. With sport all day it might never start. | `replication.max_move_delay`. Adding lanes no longer waits for a burst at all. | 12 to 3 brokers: 141 s before, 82 s after (one run each, with different alerts). Without a wait, the 47 moves took 45 s, as forecast. |
 | One `remove` for each broker copies a replica up to nine times. | One command marks all, and moves start 2 s after the last mark. | Each replica is copied once. |
+| With several shards, the first three brokers held the most replicas, so they got no lane, and others led two. Even with enough replicas, a broker with two lanes could have only neighbours with one each. | A new lane includes a broker without a lane to lead, if it could otherwise have no leader of its own (`LeaderMatching`). Leaderships move along chains (`HandoverChain`). | In the planner's test, all seven layouts had a broker with two lanes before, and none after. The rate was not measured. |
+
+Lane ids are not reused, because shards' references, backups and returning disks all name them. A restore keeps the used ids too. A cluster without an id for a needed lane reports `lane_limit`.
 
 Rewriting sealed lanes into the shard was rejected: it copies the same bytes, and needs a new format. Moves still run one at a time, because three receivers that also serve cannot take many.
 
@@ -78,7 +81,9 @@ Working through that argument found three more cases, none of which exists with 
 | Two voters are replaced at once. A third reports to the first, and then completes a commit for the two old processes. | A report counts only if its sender has saved the claims of all voters, and a new claim voids the earlier reports. |
 | A peer holds a stop proof, misses the next process, and hands the proof to the one after. | Five voters leave no proofs with peers. |
 
-One limit remains. While a group shrinks to three, a broker that has not yet heard of the new voters still tolerates two lost disks. If two of the three lose theirs in that moment, only the known commits can detect it.
+While a group shrinks to three, two of the three can commit the final configuration and later entries before any other broker has heard of it. At first, the survivors then still tolerated the loss of those two disks.
+But a majority of the five holds the joint configuration before the final one is appended, so one survivor's log shows it. `LogState.voterSets` now reports both sets, and the smaller one sets the fault limit.
+The price is that any two lost disks in that moment need `recover`. That command checks a majority of each set too.
 
 The followers' fast election now needs suspicions from a majority. It waits one retry interval (50 ms) for a follower that has not answered, which may have the best log.
 

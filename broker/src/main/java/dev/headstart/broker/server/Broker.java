@@ -1,5 +1,6 @@
 package dev.headstart.broker.server;
 
+import dev.headstart.broker.cluster.core.LanePlanner;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.backup.BackupService;
 import dev.headstart.broker.cluster.BrokerSampler;
@@ -150,6 +151,7 @@ public final class Broker implements AutoCloseable {
         resources.add(new BackupService(context, replication, shards, control, router));
     control.addReadinessSource(
         resources.add(AbandonedReplicaMonitor.start(context, shards))::listReasons);
+    control.addReadinessSource(() -> LanePlanner.listReasons(replication.getView()));
     resources.add(MetricsRoute.start(router, meters, control::getStatus));
     readinessChecks.put("replicas", replication::isReady);
     readinessChecks.put("workers", control::canScore);

@@ -49,6 +49,7 @@ public record Readiness(Verdict verdict, List<Reason> reasons) {
     ZONE_MAJORITY(Verdict.DEGRADED),
     ZONE_RESERVE(Verdict.DEGRADED),
     REPLICA_COUNT(Verdict.DEGRADED),
+    LANE_LIMIT(Verdict.DEGRADED),
     DATA_LOST(Verdict.DEGRADED),
     LAUNCHES_FAILING(Verdict.DEGRADED),
     SCORERS_FAILING(Verdict.DEGRADED),

@@ -1,5 +1,8 @@
 package dev.headstart.broker.cluster.core;
 
+import java.util.function.ToIntFunction;
+import java.util.Comparator;
+import dev.headstart.core.control.Readiness;
 import static java.util.Objects.requireNonNull;
 
 import dev.headstart.broker.cluster.topology.InitialPlacement;
@@ -28,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * activates its own copy only once every member has saved it. A member's answer carries any greater
  * proposal or earlier activation, so only one proposal is ever activated.
  */
-final class LanePlanner {
+public final class LanePlanner {
   private static final Logger LOG = LoggerFactory.getLogger(LanePlanner.class);
 
   private LanePlanner() {}
@@ -97,6 +100,24 @@ final class LanePlanner {
     return count > 0 && proposeLane(view, topology, memberIds).isEmpty() ? 0 : count;
   }
 
+  /** Returns a reason while the cluster lacks lanes, and has no id left for another. */
+  public static List<Readiness.Reason> listReasons(ClusterView view) {
+    Topology topology = view.topology;
+    if (topology == null || findNextId(topology) < GroupId.LANE_ID_LIMIT) {
+      return List.of();
+    }
+    int activeCount = topology.listLanes(LaneStatus.ACTIVE).size();
+    int targetCount =
+        view.findSample(view.getSelfId()).map(own -> own.targets().laneCount()).orElse(0);
+    return activeCount >= targetCount
+        ? List.of()
+        : List.of(
+            new Readiness.Reason(
+                Readiness.Code.LANE_LIMIT,
+                "The cluster has used all %d lane ids, so it runs %d of %d lanes, and its highest rate is lower. Only a new cluster without a restore has unused ids."
+                    .formatted(GroupId.LANE_ID_LIMIT, activeCount, targetCount)));
+  }
+
   /** A replacement first adds a broker and then drains one, which must not change the lanes. */
   private static boolean isSettled(
       ClusterView view, Topology.Member member, Duration minStableTime) {
@@ -115,26 +136,48 @@ final class LanePlanner {
           .filter(sample -> sample.health().disk() == BrokerHealth.DiskState.WRITABLE)
           .ifPresent(sample -> sites.put(brokerId, sample.site()));
     }
-    List<Topology.Placement> unsealed =
-        topology.placements().stream()
-            .filter(placement -> !view.isSealed(placement.group()))
-            .toList();
     int replicaCount = topology.getReplicaCount();
-    List<Integer> replicaIds =
-        InitialPlacement.chooseReplicas(
-            sites,
-            List.of(),
-            replicaCount,
-            brokerId -> InitialPlacement.countReplicas(unsealed, brokerId));
+    List<Integer> replicaIds = chooseReplicas(view, topology, sites);
     ClusterLayout layout = view.describeLayout();
     if (layout.computeZoneExcess(replicaIds) > 0
         && ZoneSpread.canSpread(layout.brokers(), replicaCount)) {
       // A zone's disks are full or have failed.
       return Optional.empty();
     }
-    int id = topology.lanes().stream().mapToInt(Lane::id).max().orElse(-1) + 1;
+    int id = findNextId(topology);
     return replicaIds.size() == replicaCount && id < GroupId.LANE_ID_LIMIT
         ? Optional.of(new Lane(id, LaneStatus.PROPOSED, replicaIds))
         : Optional.empty();
+  }
+
+  private static int findNextId(Topology topology) {
+    return topology.lanes().stream().mapToInt(Lane::id).max().orElse(-1) + 1;
+  }
+
+  /**
+   * Chooses the least loaded brokers, unless one of them would then have to lead two lanes while
+   * another broker leads none. That happens once the first brokers hold several shards.
+   */
+  private static List<Integer> chooseReplicas(
+      ClusterView view, Topology topology, Map<Integer, Site> sites) {
+    List<Topology.Placement> unsealed =
+        topology.placements().stream()
+            .filter(placement -> !view.isSealed(placement.group()))
+            .toList();
+    ToIntFunction<Integer> load = brokerId -> InitialPlacement.countReplicas(unsealed, brokerId);
+    int replicaCount = topology.getReplicaCount();
+    List<Integer> replicaIds = InitialPlacement.chooseReplicas(sites, List.of(), replicaCount, load);
+    LeaderMatching matching =
+        new LeaderMatching(
+            topology.listLanes(LaneStatus.ACTIVE).stream()
+                .map(lane -> topology.getPlacement(lane.getGroup()).replicaIds())
+                .toList());
+    return matching.addGroup(replicaIds)
+        ? replicaIds
+        : sites.keySet().stream()
+            .filter(brokerId -> !matching.isLeader(brokerId))
+            .min(Comparator.comparingInt(load))
+            .map(id -> InitialPlacement.chooseReplicas(sites, List.of(id), replicaCount, load))
+            .orElse(replicaIds);
   }
 }

@@ -1,5 +1,7 @@
 package dev.headstart.broker.cluster.core;
 
+import java.util.HashMap;
+import java.util.Map;
 import static dev.headstart.broker.cluster.core.ReplicaPlacer.isCaughtUp;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -105,12 +107,12 @@ public final class MovePlanner {
                 () ->
                     planEvacuation(this::isColocated, "it shares a machine with another replica"));
     if (repair.isPresent() || burstExpected) {
-      return repair.or(() -> planLeaderBalance(GroupId.Kind.LANE));
+      return repair.or(this::planLaneLeaderBalance);
     }
     return planRequestedMove()
         .or(this::planReplicaBalance)
-        .or(() -> planLeaderBalance(GroupId.Kind.SHARD))
-        .or(() -> planLeaderBalance(GroupId.Kind.LANE));
+        .or(this::planShardLeaderBalance)
+        .or(this::planLaneLeaderBalance);
   }
 
   /** Plans what an operator's change requires, which a burst delays only for a limited time. */
@@ -356,7 +358,27 @@ public final class MovePlanner {
   }
 
   /** The control group stays where it is: it costs little, and a move would start a new epoch. */
-  private Optional<Move> planLeaderBalance(GroupId.Kind kind) {
+  private Optional<Move> planShardLeaderBalance() {
+    GroupId.Kind kind = GroupId.Kind.SHARD;
+    return streamBalancingHandovers(kind)
+        .filter(move -> countLeaders(kind, move.fromId()) - countLeaders(kind, move.toId()) > 1)
+        .findFirst();
+  }
+
+  /** A broker's lanes may have replicas only on brokers that lead one each. */
+  private Optional<Move> planLaneLeaderBalance() {
+    Map<Integer, Long> leaderCounts = new HashMap<>();
+    for (BrokerView broker : layout.brokers()) {
+      leaderCounts.put(broker.id(), countLeaders(GroupId.Kind.LANE, broker.id()));
+    }
+    if (leaderCounts.values().stream().allMatch(count -> count <= 1)) {
+      return Optional.empty();
+    }
+    return HandoverChain.findLastMove(
+        streamBalancingHandovers(GroupId.Kind.LANE).toList(), leaderCounts);
+  }
+
+  private Stream<Move> streamBalancingHandovers(GroupId.Kind kind) {
     return getLedGroups()
         .filter(group -> getKind(group) == kind && !group.sealed())
         // The first leader of a lane is random, and has replaced none that failed.
@@ -368,15 +390,12 @@ public final class MovePlanner {
                 placer
                     .getHosts(group)
                     .filter(host -> group.isLedBy(host.id()))
-                    .flatMap(from -> planHandover(group, from, "leaders are unbalanced").stream()))
-        .filter(
-            move ->
-                countLeaders(move.group().kind(), move.fromId())
-                        - countLeaders(move.group().kind(), move.toId())
-                    > 1)
+                    .flatMap(
+                        from ->
+                            streamHandovers(group, from, "leaders are unbalanced")
+                                .limit(kind == GroupId.Kind.LANE ? Long.MAX_VALUE : 1)))
         .filter(move -> isStable(layout.findBroker(move.toId()).orElseThrow().stableMs()))
-        .filter(move -> hasReportedSinceElections(move.toId()))
-        .findFirst();
+        .filter(move -> hasReportedSinceElections(move.toId()));
   }
 
   /** A broker that has just frozen still looks reachable, and has lost its leaderships. */
@@ -396,6 +415,11 @@ public final class MovePlanner {
   }
 
   private Optional<Move> planHandover(GroupView group, BrokerView from, String reason) {
+    return streamHandovers(group, from, reason).findFirst();
+  }
+
+  /** The brokers with the fewest leaderships come first. */
+  private Stream<Move> streamHandovers(GroupView group, BrokerView from, String reason) {
     return placer
         .getHosts(group)
         .filter(host -> host.id() != from.id() && host.acceptsLeadership() && canLead(group, host))
@@ -403,7 +427,7 @@ public final class MovePlanner {
             host ->
                 isBestCandidate(group, host)
                     && findHandoverReason(group, host.id(), from.id()).isEmpty())
-        .min(Comparator.comparingLong(host -> countLeaders(getKind(group), host.id())))
+        .sorted(Comparator.comparingLong(host -> countLeaders(getKind(group), host.id())))
         .map(to -> createMove(group, Move.Kind.LEADERSHIP, from.id(), to.id(), reason));
   }
 

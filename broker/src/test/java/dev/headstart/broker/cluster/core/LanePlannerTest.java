@@ -1,5 +1,9 @@
 package dev.headstart.broker.cluster.core;
 
+import dev.headstart.core.control.Readiness;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.cluster.topology.Lane;
@@ -20,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class LanePlannerTest {
   private static final Duration STABLE_TIME = Duration.ofSeconds(30);
 
-  private final ViewBuilder cluster = new ViewBuilder(6, 1);
+  private ViewBuilder cluster = new ViewBuilder(6, 1);
 
   @Test
   void addsLanesOneAtATimeOnTheLeastLoadedBrokers() {
@@ -125,6 +129,80 @@ class LanePlannerTest {
         .containsExactlyInAnyOrder(0, 1, 2);
     assertThat(new MovePlanner(cluster.buildView(0), ReplicationConfig.DEFAULTS).planMove(true))
         .isEmpty();
+  }
+
+  @Test
+  void passesALeadershipAlongAChainToABrokerWithoutOne() {
+    applyChanges(4);
+    cluster.placeGroup(GroupId.ofLane(0), 0, List.of(0, 1, 2));
+    cluster.placeGroup(GroupId.ofLane(1), 0, List.of(0, 1, 2));
+    cluster.placeGroup(GroupId.ofLane(2), 1, List.of(0, 1, 2));
+    cluster.placeGroup(GroupId.ofLane(3), 2, List.of(2, 3, 4));
+
+    applyMoves(/* burstExpected= */ true);
+
+    assertThat(listLaneLeaderIds()).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 3", "7, 2", "9, 6", "12, 1", "12, 3", "12, 6", "12, 12"})
+  void everyBrokerLeadsOneLaneAfterGrowth(int brokerCount, int shardCount) {
+    for (boolean hasZones : List.of(false, true)) {
+      cluster = new ViewBuilder(brokerCount, shardCount);
+      for (int id = 0; id < brokerCount; id++) {
+        cluster.brokers.get(id).zone = hasZones ? "zone-" + id % 3 : null;
+      }
+      applyChanges(brokerCount);
+      Random random = new Random(shardCount);
+      for (Lane lane : cluster.topology.lanes()) {
+        List<Integer> replicaIds = lane.firstReplicaIds();
+        cluster.placeGroup(lane.getGroup(), replicaIds.get(random.nextInt(3)), replicaIds);
+      }
+
+      applyMoves(/* burstExpected= */ false);
+
+      assertThat(listLaneLeaderIds()).hasSize(brokerCount).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void reportsTheLanesThatItCannotAddAfterTheLastId() {
+    cluster.brokers.forEach(broker -> broker.laneCount = 3);
+    cluster.topology =
+        cluster.topology.withLane(
+            new Lane(GroupId.LANE_ID_LIMIT - 2, LaneStatus.RETIRED, List.of()));
+    assertThat(LanePlanner.listReasons(cluster.buildView(1))).isEmpty();
+
+    applyChanges(3);
+
+    assertThat(LanePlanner.listReasons(cluster.buildView(1)))
+        .singleElement()
+        .satisfies(
+            reason -> {
+              assertThat(reason.code()).isEqualTo(Readiness.Code.LANE_LIMIT);
+              assertThat(reason.message()).contains("all 1024 lane ids", "1 of 3 lanes");
+            });
+    cluster.brokers.forEach(broker -> broker.laneCount = 1);
+    assertThat(LanePlanner.listReasons(cluster.buildView(1))).isEmpty();
+  }
+
+  private List<Integer> listLaneLeaderIds() {
+    ClusterView view = cluster.buildView(0);
+    return cluster.topology.listLanes(LaneStatus.ACTIVE).stream()
+        .map(lane -> view.findLeaderId(lane.getGroup()).orElseThrow())
+        .toList();
+  }
+
+  private void applyMoves(boolean burstExpected) {
+    for (int moveCount = 0; ; moveCount++) {
+      assertThat(moveCount).isLessThan(200);
+      Optional<Move> move =
+          new MovePlanner(cluster.buildView(0), ReplicationConfig.DEFAULTS).planMove(burstExpected);
+      if (move.isEmpty()) {
+        return;
+      }
+      cluster.applyMove(move.get());
+    }
   }
 
   private void applyChanges(int laneCount) {

@@ -42,7 +42,7 @@ class MovePlannerTest {
 
     int moveCount = 0;
     for (Optional<Move> move = planMove(false); move.isPresent(); move = planMove(false)) {
-      applyMove(move.get());
+      cluster.applyMove(move.get());
       assertThat(++moveCount).isLessThanOrEqualTo(8 * shardCount);
       assertThat(cluster.topology.placements())
           .allSatisfy(
@@ -62,8 +62,8 @@ class MovePlannerTest {
 
     for (int round = 0; !planHandovers().isEmpty() || planMove(false).isPresent(); round++) {
       assertThat(round).isLessThan(8);
-      planHandovers().forEach(this::applyMove);
-      planMove(false).ifPresent(this::applyMove);
+      planHandovers().forEach(cluster::applyMove);
+      planMove(false).ifPresent(cluster::applyMove);
     }
     for (int shard = 0; shard < 6; shard++) {
       int leaderId = cluster.buildView(0).findLeaderId(GroupId.ofShard(shard)).orElseThrow();
@@ -169,18 +169,5 @@ class MovePlannerTest {
     return Stream.of(0, 1, 2)
         .flatMap(id -> createPlanner(id).planUnfitHandovers().stream())
         .toList();
-  }
-
-  private void applyMove(Move move) {
-    ClusterView view = cluster.buildView(0);
-    int leaderId = view.findLeaderId(move.group()).orElseThrow();
-    boolean movesLeader = move.kind() == Move.Kind.LEADERSHIP;
-    assertThat(leaderId == move.fromId()).isEqualTo(movesLeader);
-    cluster.placeGroup(
-        move.group(),
-        movesLeader ? move.toId() : leaderId,
-        view.getReplicaIds(move.group()).stream()
-            .map(id -> !movesLeader && id == move.fromId() ? move.toId() : id)
-            .toList());
   }
 }

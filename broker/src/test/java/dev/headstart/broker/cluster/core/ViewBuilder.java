@@ -1,5 +1,6 @@
 package dev.headstart.broker.cluster.core;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.headstart.broker.cluster.disk.DiskReport;
@@ -91,6 +92,19 @@ final class ViewBuilder {
     brokers.forEach(broker -> broker.replicas.remove(group));
     LogState log = new LogState(1, position, replicaIds, true);
     replicaIds.forEach(id -> setReplica(id, group, log, id == leaderId, null));
+  }
+
+  void applyMove(Move move) {
+    ClusterView view = buildView(0);
+    int leaderId = view.findLeaderId(move.group()).orElseThrow();
+    boolean movesLeader = move.kind() == Move.Kind.LEADERSHIP;
+    assertThat(leaderId == move.fromId()).isEqualTo(movesLeader);
+    placeGroup(
+        move.group(),
+        movesLeader ? move.toId() : leaderId,
+        view.getReplicaIds(move.group()).stream()
+            .map(id -> !movesLeader && id == move.fromId() ? move.toId() : id)
+            .toList());
   }
 
   /** The replica's run id is 100 + {@code brokerId}. */
