@@ -1,5 +1,6 @@
 package dev.headstart.broker.history;
 
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.http.AccessRole;
@@ -69,7 +70,7 @@ public final class HistoryRoutes implements HistorySource {
                         request.getWholeNumber("from_ms", 0),
                         request.getWholeNumber("to_ms", Long.MAX_VALUE),
                         request.getWholeNumber("after", 0))
-                    .thenApplyAsync(ApiResponse::ofJson)));
+                    .thenApplyAsync(HistoryRoutes::createNotesResponse)));
     router.addRoute(
         "GET",
         "/v1/history/latencies?from_second&match",
@@ -126,6 +127,11 @@ public final class HistoryRoutes implements HistorySource {
   @Override
   public TenantSettings readTenants() {
     return tenants.get();
+  }
+
+  private static ApiResponse createNotesResponse(NotePage page) {
+    return ApiResponse.ofJson(page.withMissingRanges(List.of()))
+        .withMissingRanges(page.missingRanges());
   }
 
   private static RouteHandler limitConcurrency(SharedLimit readPermits, RouteHandler handler) {

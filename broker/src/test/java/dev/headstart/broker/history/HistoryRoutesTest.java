@@ -1,5 +1,7 @@
 package dev.headstart.broker.history;
 
+import java.net.http.HttpResponse;
+import dev.headstart.core.record.MissingRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.http.ApiRequest;
@@ -29,6 +31,7 @@ class HistoryRoutesTest implements HistoryStore {
   private final CompletableFuture<LatencyPage> page = new CompletableFuture<>();
   private final AtomicInteger readCount = new AtomicInteger();
   private volatile List<HistoryNote> storedNotes = List.of();
+  private volatile List<MissingRange> missingRanges = List.of();
   private volatile boolean isTimeConfirmed = true;
 
   @Test
@@ -42,6 +45,18 @@ class HistoryRoutesTest implements HistoryStore {
     try (TestServer server = startServer()) {
       assertThat(listPhases(server, 0)).containsExactly("quiet", "burst");
       assertThat(listPhases(server, 1010)).containsExactly("burst");
+    }
+  }
+
+  @Test
+  void namesTheMissingRangesOfNotesInAHeader() throws Exception {
+    missingRanges = List.of(new MissingRange(0, 5000, MissingRange.Reason.EXPIRED));
+    try (TestServer server = startServer()) {
+      HttpResponse<String> response = server.sendGet("/v1/history/notes");
+
+      assertThat(response.headers().firstValue(MissingRange.HEADER))
+          .contains("0-5000;reason=expired");
+      assertThat(response.body()).doesNotContain("5000");
     }
   }
 
@@ -121,7 +136,7 @@ class HistoryRoutesTest implements HistoryStore {
 
   @Override
   public CompletableFuture<NotePage> readNotes(long fromMs, long toMs, long after) {
-    return CompletableFuture.completedFuture(new NotePage(storedNotes, 0, true));
+    return CompletableFuture.completedFuture(new NotePage(storedNotes, 0, true, missingRanges));
   }
 
   @Override

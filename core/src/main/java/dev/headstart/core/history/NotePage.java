@@ -1,5 +1,8 @@
 package dev.headstart.core.history;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.headstart.core.record.MissingRange;
+import java.util.Objects;
 import java.util.List;
 
 /**
@@ -7,5 +10,23 @@ import java.util.List;
  *
  * @param next the position from which to read on
  * @param complete whether no later note of the requested range has been stored
+ * @param missingRanges the parts of the requested range whose notes retention or a loss may have
+ *     removed. Over HTTP they are in {@link MissingRange#HEADER}.
  */
-public record NotePage(List<HistoryNote> notes, long next, boolean complete) {}
+public record NotePage(
+    List<HistoryNote> notes,
+    long next,
+    boolean complete,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<MissingRange> missingRanges) {
+  public NotePage {
+    missingRanges = Objects.requireNonNullElse(missingRanges, List.of());
+  }
+
+  public NotePage(List<HistoryNote> notes, long next, boolean complete) {
+    this(notes, next, complete, List.of());
+  }
+
+  public NotePage withMissingRanges(List<MissingRange> ranges) {
+    return new NotePage(notes, next, complete, ranges);
+  }
+}

@@ -116,7 +116,7 @@ public final class SeriesReader {
     return readBarrier
         .get()
         .thenApplyAsync(
-            unused -> runRead(() -> scanNotes(query)), selectExecutor(query.fromMs() / 1000));
+            unused -> runRead(() -> scanNotes(query).withMissingRanges(listMissingNotes(query))), selectExecutor(query.fromMs() / 1000));
   }
 
   public CompletableFuture<CorrectionPage> readCorrections(CorrectionQuery query) {
@@ -239,6 +239,22 @@ public final class SeriesReader {
       offset = record.getEndOffset();
     }
     return new NotePage(notes, offset, offset >= endOffset);
+  }
+
+  /** It must follow the scan, which skips what expires meanwhile. */
+  private List<MissingRange> listMissingNotes(NoteQuery query) throws IOException {
+    List<MissingRange> ranges = new ArrayList<>();
+    long earliestOffset = state.getEarliestHistoryOffset();
+    if (earliestOffset > 0) {
+      List<SegmentRecord> earliest =
+          state.getHistoryLog().read(earliestOffset, earliestOffset + 1, 1);
+      long expiredMs = earliest.isEmpty() ? state.getTimeMs() : earliest.get(0).getTimeMs();
+      ranges.add(
+          new MissingRange(0, expiredMs + MAX_CLOCK_DIFFERENCE_MS, MissingRange.Reason.EXPIRED));
+    }
+    state.getTimeline().gaps().forEach(gap -> ranges.add(gap.toMissingRange()));
+    ranges.removeIf(range -> range.toMs() <= query.fromMs() || range.fromMs() >= query.toMs());
+    return MissingRange.mergeRanges(ranges);
   }
 
   private <T> T runRead(DiskRead<T> read) {
