@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.state;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.headstart.broker.shard.ByteStringTable;
 import dev.headstart.broker.shard.ChunkLabels;
 import dev.headstart.broker.shard.SeriesTotals;
@@ -26,6 +28,8 @@ final class OpenLabels {
    */
   static final int MAX_ROW_BYTES = 32 << 20;
 
+  private static final Logger LOG = LoggerFactory.getLogger(OpenLabels.class);
+  private static final int MAX_LOGGED_MATCHES = 8;
   private static final int RESERVED_MATCH_BYTES = 2 << 10;
   private static final int ROW_OVERHEAD_BYTES = 64;
   private static final int NO_ID = ByteStringTable.NO_ID;
@@ -41,6 +45,9 @@ final class OpenLabels {
 
     /** Whether a label got no row because of {@link #MAX_ROW_BYTES}. */
     boolean isTruncated;
+
+    /** Whether {@link #MAX_UNDECIDED_BYTES} has made a value count as {@link TagValues#OTHER}. */
+    boolean hasFoldedValue;
 
     int rowBytes;
     int firstRow = LabelRows.NO_ROW;
@@ -67,6 +74,7 @@ final class OpenLabels {
   private @Nullable MatchRows[] rowsByMatchId = {};
   private byte[] labelBuffer = new byte[64];
   private int undecidedBytes;
+  private int foldedMatchCount;
   private long rowBytes;
 
   /** The latest chunk, and by the index of its labels their ids, or {@link #NO_ID} before a row. */
@@ -273,10 +281,26 @@ final class OpenLabels {
     if (verdict == TagValueTable.Verdict.UNDECIDED && undecidedBytes < MAX_UNDECIDED_BYTES) {
       undecidedBytes += ROW_OVERHEAD_BYTES + value.getLength();
     } else if (verdict != TagValueTable.Verdict.LISTED) {
+      if (verdict == TagValueTable.Verdict.UNDECIDED) {
+        logFoldedValue(matchId, match, tagIndex);
+      }
       return openRow(matchId, otherIds[tagIndex]);
     }
     chunkLabelIds[labelIndex] = addLabel(tagIndex, value);
     return openRow(matchId, chunkLabelIds[labelIndex]);
+  }
+
+  /** Logs once for each match, because another shard may have given the value its own row. */
+  private void logFoldedValue(int matchId, MatchRows match, int tagIndex) {
+    if (!match.hasFoldedValue && foldedMatchCount++ < MAX_LOGGED_MATCHES) {
+      LOG.warn(
+          "The tag {} of match {} has too many new values in Unix second {}, so its series can count a named value's messages as {} in that second. Remove the tag from series.tags",
+          header.tags().get(tagIndex),
+          dictionary.getMatch(matchId).name(),
+          second,
+          TagValues.OTHER);
+    }
+    match.hasFoldedValue = true;
   }
 
   private int openRow(int matchId, int labelId) {

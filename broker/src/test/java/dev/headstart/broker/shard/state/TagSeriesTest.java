@@ -1,5 +1,11 @@
 package dev.headstart.broker.shard.state;
 
+import ch.qos.logback.core.read.ListAppender;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.Logger;
+import org.slf4j.LoggerFactory;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -197,6 +203,47 @@ class TagSeriesTest {
     assertThat(shards.get(0).getSeries().readPage(createQuery("fan", null, 0)).rows())
         .hasSizeLessThan(100 + OpenLabels.MAX_UNDECIDED_BYTES / 320);
     assertRows("fan");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shard cannot keep every value that another shard may have listed",
+      withExceptions = AssertionError.class)
+  void countsANamedValueAfterAFloodOfNewValuesOnAnotherShard() throws IOException {
+    try {
+      sendNamedValueAfterFlood();
+
+      assertRows("fan");
+    } finally {
+      deleteDirectory();
+    }
+  }
+
+  @Example
+  void warnsOnceOfAFloodOfNewValues() throws IOException {
+    Logger logger = (Logger) LoggerFactory.getLogger(OpenLabels.class);
+    ListAppender<ILoggingEvent> appender = new ListAppender<>();
+    appender.start();
+    logger.addAppender(appender);
+    try {
+      sendNamedValueAfterFlood();
+    } finally {
+      logger.detachAppender(appender);
+    }
+
+    assertThat(appender.list)
+        .as("one warning from each of the two replicas")
+        .hasSize(2)
+        .allMatch(event -> event.getFormattedMessage().contains("tag fan of match m0"));
+  }
+
+  private void sendNamedValueAfterFlood() throws IOException {
+    createShards(2, List.of("fan"));
+    sendValues(1, List.of("named"));
+    finishSecond();
+    sendValues(0, IntStream.range(0, 40_000).mapToObj(index -> "%0256d".formatted(index)).toList());
+    sendValues(0, List.of("named"));
+    finishSecond();
   }
 
   @Example
