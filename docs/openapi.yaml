@@ -143,7 +143,7 @@ paths:
           description: >-
             earliest, latest, the next offset of each requested shard, such as 0:18,1:43, or a time in
             ISO 8601 or Unix milliseconds. A time starts at the first retained record with that or a
-            later received_ms, or else like latest. An offset may have the suffix @TIME_MS, a received_ms
+            later received_ms, and waits for it if need be. An offset may have the suffix @TIME_MS, a received_ms
             that no earlier record of the shard exceeded, as in Headstart-Resume-From.
           schema: {type: string, default: earliest}
         - {name: to_ms, in: query, description: "Ends the stream after the records with a lower received_ms. It waits for them unless follow is false.", schema: {type: integer, format: int64, minimum: 0}}
@@ -177,6 +177,7 @@ paths:
             Headstart-Offsets: {required: true, description: The starting offset of each shard., schema: {type: string}}
             Headstart-Resume-From: {required: true, description: "The starting offsets with times, as a value for from.", schema: {type: string}}
             Headstart-Missing: {description: "The ranges of received_ms of which requested data is missing, as in 1000-5000;reason=expired, 8000-9000;reason=lost. An event stream repeats each as an event named missing.", schema: {type: string}}
+            Headstart-From-Ms: {description: "The time in from, in Unix milliseconds. Until a record has reached it, a stream that resumes from a position can contain earlier records.", schema: {type: integer, format: int64}}
             Headstart-Filtered: {description: "Present if the token is a tenant's, so that offsets have gaps.", schema: {type: boolean}}
             Headstart-End-Offsets: {description: "With follow=false, or with to_ms once they are known, the offsets at which the response ends.", schema: {type: string}}
           content:
@@ -405,6 +406,8 @@ paths:
       responses:
         "200":
           description: A note can occur twice, with the same time_ms and broker_id.
+          headers:
+            Headstart-Missing: {description: "The ranges of time_ms of which requested notes may be missing, as for scores.", schema: {type: string}}
           content: {application/json: {schema: {$ref: "#/components/schemas/NotePage"}}}
         default: {$ref: "#/components/responses/Problem"}
 

@@ -20,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class ParallelConsumer implements ScoreSource {
   }
 
   private final Consumer<List<ScoredMessage>> preview;
+  private final UnaryOperator<List<ScoredMessage>> startFilter;
   private final ScorePosition position;
   private final Map<Integer, Long> endOffsets;
   private final List<MissingRange> initialMissingRanges;
@@ -55,6 +57,7 @@ public final class ParallelConsumer implements ScoreSource {
 
   private ParallelConsumer(ScoreConsumer start, Consumer<List<ScoredMessage>> preview) {
     this.preview = preview;
+    startFilter = start::omitEarlierMessages;
     position = start.getPosition();
     endOffsets = start.getEndOffsets();
     initialMissingRanges = start.getMissingRanges();
@@ -91,7 +94,7 @@ public final class ParallelConsumer implements ScoreSource {
       for (long waitNs = IDLE_WAIT_NS; !isFinished; waitNs = progress.awaitNanos(waitNs)) {
         List<ScoredMessage> messages = takeMessages();
         if (!messages.isEmpty()) {
-          return messages;
+          return startFilter.apply(messages);
         } else if (failure != null) {
           close();
           throw failure instanceof IOException e ? e : new IOException(failure);
@@ -196,7 +199,10 @@ public final class ParallelConsumer implements ScoreSource {
     try {
       while (!consumer.isFinished()) {
         List<StripeQueue.Run> runs = queue.splitIntoRuns(consumer.pollMessages(), endOffsets);
-        runs.forEach(run -> preview.accept(run.messages()));
+        runs.stream()
+            .map(run -> startFilter.apply(run.messages()))
+            .filter(messages -> !messages.isEmpty())
+            .forEach(preview);
         lock.lock();
         try {
           queue.addRuns(runs, consumer.getPosition());

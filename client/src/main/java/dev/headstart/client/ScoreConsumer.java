@@ -5,9 +5,11 @@ import dev.headstart.core.record.OffsetStripe;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +24,7 @@ public final class ScoreConsumer implements ScoreSource {
 
   private static final String RESUME_HEADER = "Headstart-Resume-From";
   private static final String END_HEADER = "Headstart-End-Offsets";
+  private static final String FROM_HEADER = "Headstart-From-Ms";
 
   private record OpenStream(Attempt attempt, StreamDecoder decoder) {}
 
@@ -39,6 +42,7 @@ public final class ScoreConsumer implements ScoreSource {
   private final Map<Integer, Long> endOffsets = new TreeMap<>();
   private volatile List<MissingRange> missingRanges = List.of();
   private Affinity affinity;
+  private long minReceivedMs;
   private long slowStreamCount;
   private boolean compressed;
   private boolean isFilteredByTenant;
@@ -183,7 +187,20 @@ public final class ScoreConsumer implements ScoreSource {
       position.advancePast(previous);
     }
     position.advanceTo(filteredPosition, endOffsets);
-    return messages;
+    return omitEarlierMessages(messages);
+  }
+
+  /** A stream from a time that is in the future, or behind a backlog, starts before that time. */
+  List<ScoredMessage> omitEarlierMessages(List<ScoredMessage> messages) {
+    return minReceivedMs == 0 || messages.stream().noneMatch(this::isEarlier)
+        ? messages
+        : messages.stream()
+            .filter(message -> !isEarlier(message))
+            .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private boolean isEarlier(ScoredMessage message) {
+    return message.receivedMs() != null && message.receivedMs() < minReceivedMs;
   }
 
   private void tryOpenStream(Failover failover) throws IOException {
@@ -212,7 +229,9 @@ public final class ScoreConsumer implements ScoreSource {
       }
       if (position.isEmpty()) {
         ScorePosition start = attempt.parsePosition(hasTimes ? RESUME_HEADER : "Headstart-Offsets");
-
+        String fromMs = attempt.findHeader(FROM_HEADER);
+        minReceivedMs =
+            fromMs != null && fromMs.matches("[0-9]{1,18}") ? Long.parseLong(fromMs) : 0;
         position.advanceTo(start, Map.of());
       } else if (hasTimes) {
         // A stream ends where a recovery made the offsets jump, and the next starts after that.

@@ -355,12 +355,36 @@ class ScoreConsumerTest {
     };
   }
 
-  private static List<Long> readOffsets(ScoreConsumer consumer, int count) throws IOException {
+  private static List<Long> readOffsets(ScoreSource consumer, int count) throws IOException {
     List<Long> offsets = new ArrayList<>();
     while (offsets.size() < count && !consumer.isFinished()) {
       consumer.pollMessages().forEach(message -> offsets.add(message.offset()));
     }
     return offsets;
+  }
+
+  @Test
+  void omitsRecordsBeforeItsStartTimeAlsoAfterResumingAndInParallel() throws IOException {
+    String records =
+        formatRecords(5).replace("{", "{\"received_ms\":1799999999999,")
+            + formatRecords(6).replace("{", "{\"received_ms\":1800000000000,");
+    StubBroker.Reply reply =
+        exchange -> {
+          boolean isResumed = exchange.getRequestURI().getQuery().contains("from=0:5");
+          if (!isResumed) {
+            exchange.getResponseHeaders().add("Headstart-From-Ms", "1800000000000");
+          }
+          streamBody("0:5", "0:7", isResumed ? records : "", END).writeTo(exchange);
+        };
+    Subscription subscription = Subscription.startFrom("1800000000000").withFollow(false);
+    try (StubBroker broker = new StubBroker(reply);
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker));
+        ScoreSource single = client.openConsumer(subscription);
+        ScoreSource parallel = client.openParallelConsumer(subscription, 1)) {
+      assertThat(readOffsets(single, 2)).containsExactly(6L);
+      assertThat(readOffsets(parallel, 2)).containsExactly(6L);
+      assertThat(parallel.getNextOffsets()).containsEntry(0, 7L);
+    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.headstart.broker.history;
 
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.http.AccessRole;
@@ -19,6 +18,7 @@ import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.history.NotePage;
 import dev.headstart.core.message.Identifiers;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -213,6 +213,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
             "Headstart-Offsets",
             "Headstart-End-Offsets",
             "Headstart-Resume-From",
+            "Headstart-From-Ms",
             "Headstart-Missing",
             "Headstart-Filtered",
             "Headstart-Timeline",

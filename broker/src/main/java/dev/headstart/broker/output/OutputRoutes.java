@@ -95,6 +95,11 @@ public final class OutputRoutes {
     if (query.filter().scope() != null) {
       response = response.withHeader("Headstart-Filtered", "true");
     }
+    if (query.minReceivedMs().isPresent()) {
+      response =
+          response.withHeader(
+              "Headstart-From-Ms", Long.toString(query.minReceivedMs().getAsLong()));
+    }
     if (start.hasKnownEnd()) {
       response = response.withHeader("Headstart-End-Offsets", start.endOffsets().toString());
     }

@@ -62,6 +62,7 @@ final class ScoreStream implements BodyStream {
   private final StreamFormat format;
   private final ReadBudget budget;
   private final GapSkipper gaps;
+  private final StartSeeker seeker;
   private final GapPolicy gapPolicy;
   private final List<MissingRange> missingRanges;
   private final StreamExecutor executor;
@@ -96,6 +97,7 @@ final class ScoreStream implements BodyStream {
     this.format = format;
     this.budget = new ReadBudget(resources.largeReadPermits());
     this.gaps = new GapSkipper(resources.shards(), filter);
+    this.seeker = new StartSeeker(resources.shards(), start, query);
     this.gapPolicy = query.gapPolicy();
     this.missingRanges = start.missingRanges();
     this.executor = new StreamExecutor(resources.pool());
@@ -161,6 +163,7 @@ final class ScoreStream implements BodyStream {
                     readBytes,
                     MAX_READ_WAIT.toMillis(),
                     seeksStripe() ? filter.stripe() : OffsetStripe.WHOLE_SHARD))
+            .thenCompose(records -> seeker.seekStart(shard, records))
             .thenCompose(
                 seeksEnd
                     ? records -> findEndOffset(shard, records)
@@ -339,7 +342,9 @@ final class ScoreStream implements BodyStream {
     // The result starts later if its read skipped a loss's gap, or records that the filter drops.
     skipTo(
         result.shard,
-        Math.min(result.records.getFirstOffset(), endOffsets.getOffset(result.shard)));
+        Math.min(
+            seeker.findFirstOffset(result.shard, result.records),
+            endOffsets.getOffset(result.shard)));
     nextOffsets.raiseTime(result.shard, result.records.getLastReceivedMs());
     startRead(result.shard, result.records.getNextOffset(), result.limitsStream, sink);
     return result;

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  * @param shards the requested shards, ascending
  * @param startsAtEnd whether {@code from} is {@code latest}
  * @param fromMs the time in {@code from}
+ * @param minReceivedMs that time also if {@code Last-Event-ID} replaces it as the start
  * @param toMs the response has only the records that were received before this time
  * @param listedOffsets the entries of {@code from}; none for its other forms
  * @param positions whether a JSON Lines response also says how far it has read past filtered
@@ -26,6 +27,7 @@ record ScoresQuery(
     List<Integer> shards,
     boolean startsAtEnd,
     OptionalLong fromMs,
+    OptionalLong minReceivedMs,
     OptionalLong toMs,
     OffsetList listedOffsets,
     RecordFilter filter,
@@ -54,6 +56,7 @@ record ScoresQuery(
         shards,
         startsAtEnd,
         fromMs,
+        parseTime(request.getQueryParameter("from").orElse(from)),
         parseEndTime(request, fromMs),
         listedOffsets,
         filter,

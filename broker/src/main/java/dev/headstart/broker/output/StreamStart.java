@@ -24,9 +24,13 @@ import java.util.function.Predicate;
  *
  * @param endOffsets has {@link #OPEN_END} for a shard whose end is not known yet
  * @param missingRanges what retention or a loss has removed of the requested records
+ * @param earlyShards those whose start offset may precede the requested time
  */
 record StreamStart(
-    OffsetList startOffsets, OffsetList endOffsets, List<MissingRange> missingRanges) {
+    OffsetList startOffsets,
+    OffsetList endOffsets,
+    List<MissingRange> missingRanges,
+    List<Integer> earlyShards) {
   static final long OPEN_END = Long.MAX_VALUE;
 
   /**
@@ -45,6 +49,10 @@ record StreamStart(
           .filter(found -> found.isFinal() || !query.follow())
           .map(TimeLookup::offset)
           .orElse(query.follow() ? OPEN_END : check.available().end());
+    }
+
+    boolean mayStartEarly() {
+      return query.minReceivedMs().isPresent() && lookup.filter(TimeLookup::isFinal).isEmpty();
     }
 
     boolean isListed() {
@@ -148,7 +156,11 @@ record StreamStart(
       start.addMissingRanges(missingRanges);
     }
     requireValidOffsets(starts, startOffsets, shardCount);
-    return new StreamStart(startOffsets, endOffsets, MissingRange.mergeRanges(missingRanges));
+    return new StreamStart(
+        startOffsets,
+        endOffsets,
+        MissingRange.mergeRanges(missingRanges),
+        starts.stream().filter(ShardStart::mayStartEarly).map(ShardStart::shard).toList());
   }
 
   private static void requireValidOffsets(

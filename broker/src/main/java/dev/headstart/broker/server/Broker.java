@@ -1,6 +1,5 @@
 package dev.headstart.broker.server;
 
-import dev.headstart.broker.cluster.core.LanePlanner;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.backup.BackupService;
 import dev.headstart.broker.cluster.BrokerSampler;
@@ -10,6 +9,7 @@ import dev.headstart.broker.cluster.ReleaseCheck;
 import dev.headstart.broker.cluster.ShardCountAdoption;
 import dev.headstart.broker.cluster.TimelineRoute;
 import dev.headstart.broker.cluster.UpgradeRoutes;
+import dev.headstart.broker.cluster.core.LanePlanner;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.control.ClockRoute;
 import dev.headstart.broker.control.ControlService;

@@ -1,7 +1,5 @@
 package dev.headstart.broker.history;
 
-import java.net.http.HttpResponse;
-import dev.headstart.core.record.MissingRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.http.ApiRequest;
@@ -15,8 +13,10 @@ import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.LatencyPage;
 import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.history.NotePage;
+import dev.headstart.core.record.MissingRange;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -66,6 +66,10 @@ public final class InMemoryShards implements ShardService {
   public volatile String timelineId = "first";
   public volatile boolean hasJoined = true;
   public volatile long expiredEndMs;
+
+  /** The offset of the first record that is received at or after any requested time. */
+  public volatile long offsetAtTime;
+
   public volatile ShardPosition checkedPosition = ShardPosition.START;
   public volatile List<OffsetGap> shardZeroGaps = List.of();
   public volatile BiFunction<Long, Long, ScoredRecords> recordSource =
@@ -246,7 +250,12 @@ public final class InMemoryShards implements ShardService {
   @Override
   public CompletableFuture<TimeLookup> findOffset(int shard, long timeMs) {
     return getOffsets(shard)
-        .thenApply(range -> new TimeLookup(range.earliest(), expiredEndMs, true));
+        .thenApply(
+            range ->
+                new TimeLookup(
+                    Math.min(range.end(), Math.max(range.earliest(), offsetAtTime)),
+                    expiredEndMs,
+                    offsetAtTime <= range.end()));
   }
 
   @Override

@@ -10,8 +10,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Even offsets are scored messages of m1 with every field; odd ones are errors of m2 with none. */
-public record SyntheticRecords(long first, long end, String text, String matchSuffix)
+public record SyntheticRecords(
+    long first, long end, String text, String matchSuffix, long lastReceivedMs)
     implements ScoredRecords {
+  public SyntheticRecords(long first, long end, String text, String matchSuffix) {
+    this(first, end, text, matchSuffix, SegmentRecord.NO_TIME);
+  }
+
   public SyntheticRecords(long first, long end, String text) {
     this(first, end, text, "");
   }
@@ -53,7 +58,7 @@ public record SyntheticRecords(long first, long end, String text, String matchSu
 
   @Override
   public long getLastReceivedMs() {
-    return SegmentRecord.NO_TIME;
+    return lastReceivedMs;
   }
 
   @Override

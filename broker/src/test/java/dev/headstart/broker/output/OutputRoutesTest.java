@@ -85,6 +85,45 @@ class OutputRoutesTest {
     assertThat(response.headers().firstValue("Headstart-End-Offsets")).contains("0:4,1:2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', 7001", "&match=m1, 7002", "&stripe=0/2&stripe_size=1, 7002"})
+  void omitsEarlierRecordsThatAreScoredAfterARequestFromATime(String filter, long expectedOffset)
+      throws Exception {
+    long fromMs = 1_800_000_000_000L;
+    shards.offsetAtTime = 7001;
+    shards.recordSource =
+        (first, end) ->
+            new SyntheticRecords(first, end, "goal", "", end > 7001 ? fromMs : fromMs - 1);
+    HttpResponse<InputStream> response =
+        server.openStream("/v1/scores?shard=0&from=" + fromMs + filter);
+    try (BufferedReader lines = new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
+      shards.endOffsets.set(0, 8000);
+
+      assertThat(lines.lines().filter(line -> !line.isEmpty()).findFirst().orElseThrow())
+          .contains("\"offset\":" + expectedOffset + ",");
+      assertThat(response.headers().firstValue("Headstart-From-Ms")).contains("" + fromMs);
+    }
+  }
+
+  @Test
+  void reconnectedEventStreamKeepsTheTimeOfItsUrl() throws Exception {
+    long fromMs = 1_800_000_000_000L;
+    shards.offsetAtTime = 3;
+    shards.recordSource = (first, end) -> new SyntheticRecords(first, end, "goal", "", fromMs);
+
+    assertThat(
+            server
+                .sendGet(
+                    "/v1/scores?shard=0&follow=false&from=" + fromMs,
+                    "Accept",
+                    "text/event-stream",
+                    "Last-Event-ID",
+                    "0:2")
+                .body())
+        .contains(FAILED)
+        .doesNotContain(SCORED);
+  }
+
   @Test
   void selectsByStartMatchAndShard() throws Exception {
     assertThat(server.sendGet("/v1/scores?follow=false&from=0:3&shard=0").body())

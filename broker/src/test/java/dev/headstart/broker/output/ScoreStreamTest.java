@@ -49,6 +49,7 @@ class ScoreStreamTest {
             /* startsAtEnd= */ false,
             OptionalLong.empty(),
             OptionalLong.empty(),
+            OptionalLong.empty(),
             new OffsetList(1),
             new RecordFilter(
                 Utf8Slice.of(match), Utf8Slice.of(null), OffsetStripe.WHOLE_SHARD, null),
@@ -63,6 +64,7 @@ class ScoreStreamTest {
             new StreamStart(
                 OffsetList.parse("start", "0:0@0", 1),
                 OffsetList.parse("end", "0:6000", 1),
+                List.of(),
                 List.of()),
             query,
             new StreamFormat(StreamFormat.Framing.LINES, ContentCoding.IDENTITY),

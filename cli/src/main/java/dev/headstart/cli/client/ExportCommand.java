@@ -150,12 +150,9 @@ public final class ExportCommand implements Callable<Integer> {
     while (!source.isFinished()) {
       List<ScoredMessage> records = source.pollMessages();
       for (ScoredMessage record : records) {
-        // A stream from a time whose messages are not scored yet starts with earlier ones.
-        if (record.receivedMs() == null || record.receivedMs() >= range.fromMs) {
-          requireText(record);
-          output.addRecord(record);
-          recordCount++;
-        }
+        requireText(record);
+        output.addRecord(record);
+        recordCount++;
       }
       progress.printIfDue(
           () -> formatProgress(estimateFraction(source, startOffsets, startMs, range.toMs)));

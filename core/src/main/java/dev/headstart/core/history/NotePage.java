@@ -2,8 +2,8 @@ package dev.headstart.core.history;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.headstart.core.record.MissingRange;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Notes, in the order in which they were stored.

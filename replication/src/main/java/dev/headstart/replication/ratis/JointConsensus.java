@@ -1,13 +1,13 @@
 package dev.headstart.replication.ratis;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
-import org.apache.ratis.server.RaftConfiguration;
-import java.io.IOException;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.ProtoUtils;

@@ -38,7 +38,9 @@ final class DiskCensus {
    */
   DiskCensus(Topology.Placement placement, LogState newest) {
     int voterCount =
-        newest.voterSets().stream().map(List::size).reduce(placement.replicaIds().size(), Math::min);
+        newest.voterSets().stream()
+            .map(List::size)
+            .reduce(placement.replicaIds().size(), Math::min);
     faultLimit = Math.max(1, ZoneSpread.getFaultLimit(voterCount));
   }
 

@@ -1,8 +1,5 @@
 package dev.headstart.broker.cluster.core;
 
-import java.util.function.ToIntFunction;
-import java.util.Comparator;
-import dev.headstart.core.control.Readiness;
 import static java.util.Objects.requireNonNull;
 
 import dev.headstart.broker.cluster.topology.InitialPlacement;
@@ -11,15 +8,18 @@ import dev.headstart.broker.cluster.topology.Site;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.control.Readiness;
 import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.core.membership.LaneStatus;
 import dev.headstart.core.membership.ZoneSpread;
 import dev.headstart.replication.GroupId;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -166,7 +166,8 @@ public final class LanePlanner {
             .toList();
     ToIntFunction<Integer> load = brokerId -> InitialPlacement.countReplicas(unsealed, brokerId);
     int replicaCount = topology.getReplicaCount();
-    List<Integer> replicaIds = InitialPlacement.chooseReplicas(sites, List.of(), replicaCount, load);
+    List<Integer> replicaIds =
+        InitialPlacement.chooseReplicas(sites, List.of(), replicaCount, load);
     LeaderMatching matching =
         new LeaderMatching(
             topology.listLanes(LaneStatus.ACTIVE).stream()

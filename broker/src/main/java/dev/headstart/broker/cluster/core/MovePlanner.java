@@ -1,7 +1,5 @@
 package dev.headstart.broker.cluster.core;
 
-import java.util.HashMap;
-import java.util.Map;
 import static dev.headstart.broker.cluster.core.ReplicaPlacer.isCaughtUp;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -16,7 +14,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;

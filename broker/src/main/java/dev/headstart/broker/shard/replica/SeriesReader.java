@@ -116,7 +116,8 @@ public final class SeriesReader {
     return readBarrier
         .get()
         .thenApplyAsync(
-            unused -> runRead(() -> scanNotes(query).withMissingRanges(listMissingNotes(query))), selectExecutor(query.fromMs() / 1000));
+            unused -> runRead(() -> scanNotes(query).withMissingRanges(listMissingNotes(query))),
+            selectExecutor(query.fromMs() / 1000));
   }
 
   public CompletableFuture<CorrectionPage> readCorrections(CorrectionQuery query) {

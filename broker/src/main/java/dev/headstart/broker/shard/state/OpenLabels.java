@@ -1,7 +1,5 @@
 package dev.headstart.broker.shard.state;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.headstart.broker.shard.ByteStringTable;
 import dev.headstart.broker.shard.ChunkLabels;
 import dev.headstart.broker.shard.SeriesTotals;
@@ -12,6 +10,8 @@ import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.ScoreCodes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The totals of each match by tag, language and model in one second that is not final. The settings

@@ -1,9 +1,5 @@
 package dev.headstart.broker.cluster.core;
 
-import dev.headstart.core.control.Readiness;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.cluster.topology.Lane;
@@ -12,14 +8,18 @@ import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.ReplicationConfig;
+import dev.headstart.core.control.Readiness;
 import dev.headstart.core.membership.LaneStatus;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LanePlannerTest {
   private static final Duration STABLE_TIME = Duration.ofSeconds(30);

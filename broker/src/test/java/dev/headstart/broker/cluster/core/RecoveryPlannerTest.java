@@ -112,10 +112,12 @@ class RecoveryPlannerTest {
     placeOnFiveBrokers();
     setWaitingLog(0, createLog(3, 50));
     List.of(3, 4)
-        .forEach(id -> setWaitingLog(id, new LogState(3, new EntryPosition(3, 49), FIVE_IDS, true)));
+        .forEach(
+            id -> setWaitingLog(id, new LogState(3, new EntryPosition(3, 49), FIVE_IDS, true)));
     stopBroker(1);
     stopBroker(2);
-    assertThatThrownBy(this::planRecovery).hasMessageContaining("a majority of brokers [0, 1, 2], of which only [0] run");
+    assertThatThrownBy(this::planRecovery)
+        .hasMessageContaining("a majority of brokers [0, 1, 2], of which only [0] run");
 
     cluster.brokers.get(1).silenceNs = 0;
     setWaitingLog(1, EMPTY_LOG);

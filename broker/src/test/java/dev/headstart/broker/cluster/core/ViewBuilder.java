@@ -1,7 +1,7 @@
 package dev.headstart.broker.cluster.core;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.cluster.disk.DiskReport;
 import dev.headstart.broker.cluster.topology.Site;

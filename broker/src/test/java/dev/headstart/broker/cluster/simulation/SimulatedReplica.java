@@ -105,7 +105,12 @@ final class SimulatedReplica {
     return new ReplicaReport(
         group,
         runId,
-        new LogState(term, log.position, getVoters().getAllIds(), initialized, List.of(getVoters().newIds(), getVoters().oldIds())),
+        new LogState(
+            term,
+            log.position,
+            getVoters().getAllIds(),
+            initialized,
+            List.of(getVoters().newIds(), getVoters().oldIds())),
         applied.position,
         snapshot.getIndex(),
         snapshot.getIndex(),

@@ -1,14 +1,11 @@
 package dev.headstart.broker.shard.state;
 
-import ch.qos.logback.core.read.ListAppender;
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.classic.Logger;
-import org.slf4j.LoggerFactory;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.MatchTag;
 import dev.headstart.broker.shard.SeriesPage;
@@ -56,6 +53,9 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import net.jqwik.api.Tag;
 import net.jqwik.api.lifecycle.AfterTry;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.slf4j.LoggerFactory;
 
 /** Compares the series by tag of one or several shards with the messages' own scores. */
 @Tag("long")
