@@ -88,7 +88,14 @@ class BlockStreamDecoderTest {
         block.reset();
       }
       if (offset % 75 == 74) {
-        byte[] run = new ScoreRun(List.of(runStart), scores, new byte[75], models).encode();
+        byte[] run =
+            new ScoreRun(
+                    new long[] {runStart.getSequence()},
+                    new double[] {runStart.getScore()},
+                    scores,
+                    new char[75],
+                    models)
+                .encode();
         runs.add(SegmentRecord.create(offset - 74, 75, 0, 6000, run));
       }
     }

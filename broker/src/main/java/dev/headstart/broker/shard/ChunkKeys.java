@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard;
 
+import dev.headstart.broker.legacy.LegacyChunkKeys;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.codec.PackedInts;
@@ -9,7 +10,6 @@ import dev.headstart.core.message.ZstdBlocks;
 import dev.headstart.core.record.SegmentRecord;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * byte is compressed.
  */
 public final class ChunkKeys {
-  /** Releases before 0.5 wrote a list of up to 256 keys, whose length starts with a 0 byte. */
-  private static final int LIST_FORMAT = 0;
-
   private static final int PLAIN_FORMAT = 1;
   private static final int COMPRESSED_FORMAT = 2;
   private static final int MIN_COMPRESSED_NAME_BYTES = 1024;
@@ -75,8 +72,10 @@ public final class ChunkKeys {
       throw new CorruptDataException("a chunk declares " + messageCount + " messages");
     }
     BinaryReader reader = new BinaryReader(encoded);
-    if (reader.peekByte() == LIST_FORMAT) {
-      return readList(reader, messageCount);
+    if (reader.peekByte() == LegacyChunkKeys.FIRST_BYTE) {
+      LegacyChunkKeys legacy = LegacyChunkKeys.readFrom(reader, messageCount);
+      return new ChunkKeys(
+          legacy.keyBytes(), legacy.keyStarts(), legacy.keyIndexes(), /* labels= */ null);
     }
     if (reader.readVersion("the keys of a chunk", PLAIN_FORMAT, COMPRESSED_FORMAT)
         == COMPRESSED_FORMAT) {
@@ -105,22 +104,6 @@ public final class ChunkKeys {
         keyStarts,
         PackedInts.readValues(reader, messageCount, keyCount),
         reader.readRange(reader.getRemainingBytes()));
-  }
-
-  private static ChunkKeys readList(BinaryReader reader, int messageCount) {
-    List<byte[]> keys = reader.readList(BinaryReader::readBytes);
-    BinaryWriter keyBytes = new BinaryWriter(256);
-    int[] keyStarts = new int[keys.size() + 1];
-    for (int key = 0; key < keys.size(); key++) {
-      keyBytes.writeRange(keys.get(key), 0, keys.get(key).length);
-      keyStarts[key + 1] = keyBytes.getLengthBytes();
-    }
-    byte[] storedIndexes = reader.readBytes(); // Empty if there is only one key.
-    int[] keyIndexes = new int[Math.max(messageCount, storedIndexes.length)];
-    for (int index = 0; index < storedIndexes.length; index++) {
-      keyIndexes[index] = Byte.toUnsignedInt(storedIndexes[index]);
-    }
-    return new ChunkKeys(keyBytes.toByteArray(), keyStarts, keyIndexes, /* labels= */ null);
   }
 
   /** Returns the labels that were stored with these keys. Releases before 0.5 stored none. */

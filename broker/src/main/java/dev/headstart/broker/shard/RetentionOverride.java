@@ -17,11 +17,6 @@ public record RetentionOverride(long retentionMs, SettingVersion version) {
         reader.readLong(), new SettingVersion(reader.readLong(), reader.readLong()));
   }
 
-  /** Reads the encoding of format version 2, which has no {@link SettingVersion}. */
-  public static RetentionOverride readUnversioned(BinaryReader reader) {
-    return new RetentionOverride(reader.readLong(), SettingVersion.INITIAL);
-  }
-
   public void writeTo(BinaryWriter writer) {
     writer.writeLong(retentionMs);
     writer.writeLong(version.term());

@@ -18,7 +18,6 @@ import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.ShardPosition;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.config.HeadstartConfig;
-import dev.headstart.core.record.KeyState;
 import dev.headstart.core.record.ScoreRun;
 import dev.headstart.core.record.SegmentRecord;
 import dev.headstart.core.record.StoredRecords;
@@ -606,7 +605,7 @@ class OutputRoutesTest {
             .get(0)
             .compressedMessages();
     byte[] run =
-        new ScoreRun(List.of(new KeyState(0, Double.NaN)), new float[] {score}, new byte[1], null)
+        new ScoreRun(new long[1], new double[] {Double.NaN}, new float[] {score}, new char[1], null)
             .encode();
     Function<byte[], List<SegmentRecord>> createRecords =
         payload ->

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.ZstdBlocks;
-import dev.headstart.core.record.KeyState;
 import dev.headstart.core.record.ModelNames;
 import dev.headstart.core.record.ScoreRun;
 import dev.headstart.core.record.ScoredCursor;
@@ -121,7 +120,7 @@ class ParallelEncodingTest {
       Arrays.fill(values, 0.25f);
       String[] models = ModelNames.repeatName("model", RUN_LENGTH);
       ScoreRun run =
-          new ScoreRun(List.of(new KeyState(first, -1)), values, new byte[RUN_LENGTH], models);
+          new ScoreRun(new long[] {first}, new double[] {-1}, values, new char[RUN_LENGTH], models);
       scores.add(SegmentRecord.create(first, RUN_LENGTH, 0, 0, run.encode()));
     }
     return new StoredRecords(0, 0, RECORD_COUNT, 0, 0, messages, scores);

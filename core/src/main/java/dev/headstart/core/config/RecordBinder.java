@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.legacy.RemovedSettings;
 import dev.headstart.core.message.Identifiers;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;

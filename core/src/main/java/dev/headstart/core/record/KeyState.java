@@ -1,8 +1,5 @@
 package dev.headstart.core.record;
 
-import dev.headstart.core.codec.BinaryReader;
-import dev.headstart.core.codec.BinaryWriter;
-
 /**
  * The keyed step of scoring. Java's floating-point arithmetic is reproducible, so every replica and
  * every reader derives the same bits from the same scores. Not thread-safe.
@@ -16,15 +13,6 @@ public final class KeyState {
   public KeyState(long sequence, double score) {
     this.sequence = sequence;
     this.score = score;
-  }
-
-  public static KeyState readFrom(BinaryReader reader) {
-    return new KeyState(reader.readLong(), reader.readDouble());
-  }
-
-  public void writeTo(BinaryWriter writer) {
-    writer.writeLong(sequence);
-    writer.writeDouble(score);
   }
 
   void reset(long sequence, double score) {
@@ -41,14 +29,6 @@ public final class KeyState {
     if (!Float.isNaN(messageScore)) {
       double weight = Math.max(MIN_SCORE_WEIGHT, 1.0 / sequence);
       score = Double.isNaN(score) ? messageScore : score + weight * (messageScore - score);
-    }
-  }
-
-  /** The step of version 2 score records, which keep their values. */
-  void addVersion2Score(float messageScore) {
-    sequence++;
-    if (!Float.isNaN(messageScore)) {
-      score = Double.isNaN(score) ? messageScore : 0.99 * score + 0.01 * messageScore;
     }
   }
 

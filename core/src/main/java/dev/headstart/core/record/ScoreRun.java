@@ -3,7 +3,7 @@ package dev.headstart.core.record;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.io.CorruptDataException;
-import java.util.List;
+import dev.headstart.core.legacy.LegacyScoreRun;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +12,11 @@ import org.jspecify.annotations.Nullable;
  * key_sequence} and {@code key_score} with no other record and no hashing. Not thread-safe.
  *
  * <p>Keys are in order of their first messages, so such a message stores 0, and any other its key's
- * index + 1, as a varint. Releases before 0.5 wrote fixed-width numbers and no {@link #MARKER}.
+ * index + 1, as a varint. A payload without the {@link #MARKER} is a {@link LegacyScoreRun}.
  */
 public final class ScoreRun {
   /** Bounds the work of a read that starts in the middle of a run. */
   public static final int MAX_MESSAGES = 8192;
-
-  /** A key index of {@link #encodeReleased} is one byte. */
-  public static final int MAX_RELEASED_KEYS = 256;
 
   private static final int MARKER = 0xFF;
 
@@ -49,27 +46,16 @@ public final class ScoreRun {
     this.models = models;
   }
 
-  /** Takes the fields of {@link #encodeReleased}. */
-  public ScoreRun(
-      List<KeyState> keyStates, float[] scores, byte[] keyIndexes, String @Nullable [] models) {
-    this(
-        keyStates.stream().mapToLong(KeyState::getSequence).toArray(),
-        keyStates.stream().mapToDouble(KeyState::getScore).toArray(),
-        scores,
-        new char[keyIndexes.length],
-        models);
-    for (int index = 0; index < keyIndexes.length; index++) {
-      this.keyIndexes[index] = (char) Byte.toUnsignedInt(keyIndexes[index]);
-    }
-  }
-
   public static ScoreRun decode(SegmentRecord record) {
     BinaryReader reader = record.openPayload();
     if (reader.peekByte() != MARKER) {
-      List<KeyState> keyStates = reader.readList(KeyState::readFrom);
-      float[] scores = reader.readFloats();
+      LegacyScoreRun legacy = LegacyScoreRun.readFrom(reader);
       return new ScoreRun(
-          keyStates, scores, reader.readBytes(), readModels(record, reader, scores));
+          legacy.sequences(),
+          legacy.keyScores(),
+          legacy.scores(),
+          legacy.keyIndexes(),
+          readModels(record, reader, legacy.scores()));
     }
     reader.skipBytes(1);
     long[] sequences = new long[reader.readVarint(MAX_MESSAGES)];
@@ -114,17 +100,9 @@ public final class ScoreRun {
   }
 
   /** Like {@link #encode}, for a log entry of a release before 0.5. */
-  public byte[] encodeReleased() {
+  public byte[] encodeLegacy() {
     BinaryWriter writer = createWriter();
-    writer.writeInt(sequences.length);
-    for (int key = 0; key < sequences.length; key++) {
-      new KeyState(sequences[key], keyScores[key]).writeTo(writer);
-    }
-    writer.writeFloats(scores);
-    writer.writeInt(keyIndexes.length);
-    for (char key : keyIndexes) {
-      writer.writeByte(key);
-    }
+    new LegacyScoreRun(sequences, keyScores, scores, keyIndexes).writeTo(writer);
     return finishEncoding(writer);
   }
 
@@ -136,7 +114,8 @@ public final class ScoreRun {
     int key = keyIndexes[index];
     foldedState.reset(sequences[key], keyScores[key]);
     if (models == null) {
-      foldedState.addVersion2Score(scores[index]);
+      foldedState.reset(
+          sequences[key] + 1, LegacyScoreRun.foldVersion2Score(keyScores[key], scores[index]));
     } else {
       foldedState.addScore(ScoreCodes.toScore(scores[index]));
     }

@@ -27,7 +27,7 @@ final class StoredRecordCursor implements ScoredCursor {
   private long runEndOffset;
   private int runIndex;
   private @Nullable MessageCursor message;
-  private ScoreRun run = new ScoreRun(List.of(), new float[0], new byte[0], null);
+  private ScoreRun run = new ScoreRun(new long[0], new double[0], new float[0], new char[0], null);
   private KeyState keyState = new KeyState(0, Double.NaN);
 
   StoredRecordCursor(

@@ -72,7 +72,7 @@ final class ArrivalTimes {
     attempts.byEndOffset.headMap(scoredCount, true).clear();
     refusals.byEndOffset.headMap(scoredCount, true).clear();
     scoreTimesByEndOffset.clear();
-    hasStages = entry.version() >= 6;
+    hasStages = entry.getRules().recordsActivity();
   }
 
   void addRange(long firstOffset, long endOffset, long timeMs) {

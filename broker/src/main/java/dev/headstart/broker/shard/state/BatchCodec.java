@@ -60,11 +60,6 @@ public final class BatchCodec {
         BatchSummary.readFrom(reader));
   }
 
-  /** Reads the batch of a registration that a release before 0.5 wrote. */
-  static BatchAttempt readUnversionedAttempt(BinaryReader reader) {
-    return new BatchAttempt(readBatch(reader), BatchAttempt.NO_AGE, KeyRules.NORMALIZED);
-  }
-
   static int getEncodedBytes(BatchAttempt attempt) {
     return getEncodedBytes(attempt.id()) + Long.BYTES + Byte.BYTES + BatchSummary.ENCODED_BYTES;
   }

@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.legacy.ReplayRules;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.Registration;
@@ -57,7 +58,7 @@ final class BlockAppender {
       ShardCommand.AppendPart part,
       long clockMs,
       Predicate<ProducerTable.Row> isReplaceable,
-      int entryVersion,
+      ReplayRules rules,
       ChunkSink sink)
       throws IOException {
     BatchId batch = part.batch();
@@ -79,7 +80,7 @@ final class BlockAppender {
     ProducerTable.Row block = new ProducerTable.Row(batch, clockMs, part.receipt());
     Registration result;
     if (savedCount == part.totalCount() || isSequenceComplete) {
-      result = completeBatches.register(block, isReplaceable, entryVersion);
+      result = completeBatches.register(block, isReplaceable, rules);
       if (result.outcome() != Registration.Outcome.NEW) {
         return result;
       }

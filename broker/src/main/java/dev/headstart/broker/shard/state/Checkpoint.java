@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.legacy.LegacyCheckpoint;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.io.CorruptDataException;
@@ -15,8 +16,6 @@ import java.util.function.Supplier;
  * A part whose section is absent has its initial state.
  */
 final class Checkpoint {
-  private static final int MIN_FORMAT_VERSION = 2;
-  private static final int FIRST_VERSION_WITH_SECTIONS = 6;
   private static final int FORMAT_VERSION = 6;
 
   private final Map<CheckpointSection, byte[]> contentBySection;
@@ -27,9 +26,11 @@ final class Checkpoint {
 
   static Checkpoint decode(byte[] bytes) {
     BinaryReader reader = new BinaryReader(bytes);
-    int version = reader.readVersion("a shard checkpoint", MIN_FORMAT_VERSION, FORMAT_VERSION);
-    if (version < FIRST_VERSION_WITH_SECTIONS) {
-      return decode(CheckpointMigration.convertCheckpoint(version, reader).encode());
+    int version =
+        reader.readVersion(
+            "a shard checkpoint", LegacyCheckpoint.MIN_FORMAT_VERSION, FORMAT_VERSION);
+    if (version <= LegacyCheckpoint.MAX_FORMAT_VERSION) {
+      return decode(LegacyCheckpoint.convertCheckpoint(version, reader));
     }
     Map<CheckpointSection, byte[]> contentBySection = new EnumMap<>(CheckpointSection.class);
     for (int count = reader.readByte(); count > 0; count--) {

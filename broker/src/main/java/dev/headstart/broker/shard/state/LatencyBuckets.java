@@ -88,7 +88,7 @@ final class LatencyBuckets {
         : new Key(index, findLongestStage(stageMs).index, isRetried, offeredSecond).pack();
   }
 
-  static LatencyBuckets readReleased(BinaryReader reader) {
+  static LatencyBuckets readLegacy(BinaryReader reader) {
     LatencyBuckets buckets = new LatencyBuckets();
     for (int keyCount = reader.readInt(); keyCount > 0; keyCount--) {
       buckets.addCount(new Key(reader.readByte(), NO_STAGE, false, 0).pack(), reader.readInt());
@@ -96,7 +96,7 @@ final class LatencyBuckets {
     return buckets;
   }
 
-  void writeReleased(BinaryWriter writer) {
+  void writeLegacy(BinaryWriter writer) {
     writer.writeInt(size);
     for (int position = 0; position < size; position++) {
       writer.writeByte(Key.unpack(packedKeys[position]).index);

@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.legacy.LegacyEntryHeader;
+import dev.headstart.broker.legacy.ReplayRules;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.StorageConfig;
@@ -37,7 +39,6 @@ public record LogEntry(
     List<ShardCommand> commands) {
   public static final int FORMAT_VERSION = 6;
 
-  private static final int MIN_FORMAT_VERSION = 2;
   private static final int HEADER_BYTES = 2 * Byte.BYTES + 8 * Long.BYTES + 5 * Integer.BYTES;
 
   /** The leader's values of the {@link StorageConfig} keys that affect replicated state. */
@@ -102,7 +103,7 @@ public record LogEntry(
       List<ShardCommand> commands) {
     this(
         version,
-        version < 6 ? 0 : VersionRange.getSupported().max(),
+        version <= LegacyEntryHeader.MAX_FORMAT_VERSION ? 0 : VersionRange.getSupported().max(),
         clockMs,
         producerClockMs,
         outageMs,
@@ -128,37 +129,57 @@ public record LogEntry(
 
   public static LogEntry decode(ByteBuffer bytes) {
     BinaryReader reader = new BinaryReader(bytes);
-    int version = reader.readVersion("a shard log entry", MIN_FORMAT_VERSION, FORMAT_VERSION);
-    int clusterVersion = version < 6 ? 0 : readClusterVersion(reader);
-    boolean hasKeys = VersionedFeature.IDEMPOTENCY_KEYS.isActiveIn(clusterVersion);
-    long clockMs = reader.readLong();
-    long producerClockMs = version == 2 ? clockMs : reader.readLong();
-    long outageMs = version < 5 ? 0 : reader.readLong();
-    if (version == 5) {
-      // Whether the term was new, and the leader's id.
-      reader.readByte();
-      reader.readInt();
+    int version =
+        reader.readVersion(
+            "a shard log entry", LegacyEntryHeader.MIN_FORMAT_VERSION, FORMAT_VERSION);
+    if (version <= LegacyEntryHeader.MAX_FORMAT_VERSION) {
+      return of(
+          version,
+          LegacyEntryHeader.readFrom(version, reader),
+          reader.readList(ShardCommand::readFrom));
     }
-    // Version 2 archives nothing, so replicas that upgrade from different snapshots write equal
-    // files.
+    int clusterVersion = readClusterVersion(reader);
+    boolean hasKeys = VersionedFeature.IDEMPOTENCY_KEYS.isActiveIn(clusterVersion);
     return new LogEntry(
         version,
         clusterVersion,
-        clockMs,
-        producerClockMs,
-        outageMs,
-        version < 4 ? SegmentRecord.NO_TIME : reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
         new Settings(
             reader.readLong(),
             reader.readLong(),
             reader.readInt(),
             reader.readInt(),
-            version == 2 ? Integer.MAX_VALUE : reader.readInt(),
-            version < 4 ? 0 : reader.readLong(),
+            reader.readInt(),
+            reader.readLong(),
             hasKeys ? reader.readLong() : 0,
             hasKeys ? reader.readInt() : 0,
-            version < 6 ? SeriesSettings.DEFAULTS : SeriesSettings.readFrom(reader)),
+            SeriesSettings.readFrom(reader)),
         reader.readList(ShardCommand::readFrom));
+  }
+
+  /** Returns the rules of the release that wrote this entry. */
+  ReplayRules getRules() {
+    return new ReplayRules(version);
+  }
+
+  private static LogEntry of(int version, LegacyEntryHeader header, List<ShardCommand> commands) {
+    return new LogEntry(
+        version,
+        header.clockMs(),
+        header.producerClockMs(),
+        header.outageMs(),
+        header.timeMs(),
+        new Settings(
+            header.retentionMs(),
+            header.minStateRetentionMs(),
+            header.segmentBytes(),
+            header.maxProducers(),
+            header.maxResidentProducers(),
+            header.seriesRetentionMs()),
+        commands);
   }
 
   private static int readClusterVersion(BinaryReader reader) {

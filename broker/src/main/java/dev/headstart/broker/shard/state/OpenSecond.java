@@ -157,7 +157,7 @@ final class OpenSecond {
       encodeLabelRows(labels);
       writeCompact(second, labels.getHeader(), sections, rows, dictionary.getKeys(), writer);
     } else {
-      writer.writeList(sections, (section, target) -> writeReleased(second, section, target));
+      writer.writeList(sections, (section, target) -> writeLegacy(second, section, target));
     }
     return writer.toByteArray();
   }
@@ -258,9 +258,9 @@ final class OpenSecond {
     }
   }
 
-  private void writeReleased(long second, Section section, BinaryWriter writer) {
+  private void writeLegacy(long second, Section section, BinaryWriter writer) {
     BinaryWriter content = new BinaryWriter(256);
-    section.latencies.writeReleased(content);
+    section.latencies.writeLegacy(content);
     content.writeInt(section.rowCount);
     int row = section.firstRow;
     for (int index = 0; index < section.rowCount; index++, row = rows.nextRows[row]) {

@@ -113,9 +113,8 @@ public final class ProducerState {
         && Math.max(0, clocks.getClockMs() - ageMs) <= forgottenThroughMs;
   }
 
-  /** Releases before 0.5 accepted any producer id. */
   private static boolean isRequest(BatchId batch, LogEntry entry) {
-    return entry.version() >= 6 && RequestIds.isRequest(batch.producer());
+    return entry.getRules().hasRequestIds() && RequestIds.isRequest(batch.producer());
   }
 
   Registration registerBatch(BatchAttempt attempt, LogEntry entry) throws IOException {
@@ -130,7 +129,7 @@ public final class ProducerState {
     }
     long retentionMs = retention.getStateRetentionMs(entry.settings());
     if (latest.isEmpty()
-        && entry.version() >= 6
+        && entry.getRules().evictsProducers()
         && shares.isExhausted(
             batch.producer(),
             entry.settings().maxProducers(),
@@ -138,17 +137,17 @@ public final class ProducerState {
       return new Registration(Registration.Outcome.PRODUCER_LIMIT, -1);
     }
     if (latest.isEmpty()
-        && registeredBatches.countProducers(entry.version()) >= entry.settings().maxProducers()
-        && (entry.version() < 6 || !evictRegistration(entry.settings()))) {
+        && registeredBatches.countProducers(entry.getRules()) >= entry.settings().maxProducers()
+        && (!entry.getRules().evictsProducers() || !evictRegistration(entry.settings()))) {
       return new Registration(Registration.Outcome.PRODUCER_LIMIT, -1);
     }
-    long timeMs = entry.version() < 6 ? Receipt.NONE.timeMs() : clocks.getTimeMs();
+    long timeMs = !entry.getRules().evictsProducers() ? Receipt.NONE.timeMs() : clocks.getTimeMs();
     Registration registration =
         registeredBatches.register(
             new ProducerTable.Row(batch, clocks.getProducerClockMs(), attempt.keyRules(), timeMs),
             row -> false,
-            entry.version());
-    if (entry.version() >= 6 && registration.outcome() == Registration.Outcome.NEW) {
+            entry.getRules());
+    if (entry.getRules().evictsProducers() && registration.outcome() == Registration.Outcome.NEW) {
       Optional<Long> replacedClockMs =
           latestRow
               .filter(row -> row.timeMs() != Receipt.NONE.timeMs())
@@ -230,10 +229,10 @@ public final class ProducerState {
         part,
         clocks.getProducerClockMs(),
         row ->
-            entry.version() >= 6
+            entry.getRules().evictsProducers()
                 ? row.timeMs() <= part.receipt().evictedThroughMs()
-                : entry.version() == 5 && row.clockMs() <= idleClockMs,
-        entry.version(),
+                : entry.getRules().hasProducerExpiryMargins() && row.clockMs() <= idleClockMs,
+        entry.getRules(),
         sink);
   }
 
@@ -244,7 +243,7 @@ public final class ProducerState {
   void boundTables(LogEntry entry) throws IOException {
     LogEntry.Settings settings = entry.settings();
     long retentionMs = retention.getStateRetentionMs(settings);
-    if (entry.version() < 6) {
+    if (!entry.getRules().evictsProducers()) {
       expireProducers(entry, retentionMs);
       return;
     }
@@ -252,7 +251,7 @@ public final class ProducerState {
     activeProducers.updateCount(idleClockMs);
     int excessCount =
         Math.min(
-            appendedBatches.countProducers(entry.version()) - settings.maxProducers(),
+            appendedBatches.countProducers(entry.getRules()) - settings.maxProducers(),
             entry.commands().size() + MAX_EXTRA_EVICTION_COUNT);
     while (excessCount > 0 && appendedBatches.evictOldestRow(idleClockMs).isPresent()) {
       excessCount--;
@@ -273,7 +272,7 @@ public final class ProducerState {
     LogEntry.Settings settings = entry.settings();
     long registeredCutoffMs = clocks.getProducerClockMs() - retentionMs;
     long appendedCutoffMs = registeredCutoffMs;
-    if (entry.version() == 5) {
+    if (entry.getRules().hasProducerExpiryMargins()) {
       registeredCutoffMs -= Math.min(5000, settings.minStateRetentionMs() / SEGMENTS_PER_RETENTION);
       appendedCutoffMs = registeredCutoffMs - retentionMs / SEGMENTS_PER_RETENTION * 2;
       forgottenThroughMs = Math.max(forgottenThroughMs, clocks.computeKeyCutoffMs(retentionMs));

@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.state;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.headstart.broker.legacy.ReplayRules;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.Registration;
@@ -146,14 +147,11 @@ public final class ProducerTable {
     return countRows() - archivedOffsetsByProducer.size();
   }
 
-  /**
-   * Like {@link #getProducerCount}, but also exact after a restore. Entries before version 5 count
-   * a producer twice if it has a resident and an archived row.
-   */
-  int countProducers(int entryVersion) throws IOException {
+  /** Like {@link #getProducerCount}, but also exact after a restore. */
+  int countProducers(ReplayRules rules) throws IOException {
     archive.updateIndex();
     findArchivedOffsets();
-    return entryVersion < 5 ? countRows() : getProducerCount();
+    return rules.countsProducersOnce() ? getProducerCount() : countRows();
   }
 
   private synchronized int countRows() {
@@ -164,9 +162,8 @@ public final class ProducerTable {
    * Stores {@code row}, unless its batch is a retry or conflicts with the producer's latest.
    *
    * @param isReplaceable accepts a row that recognizes its retry, but refuses no other batch
-   * @param entryVersion before version 6, a retry is stored too, which postponed the row's expiry
    */
-  Registration register(Row row, Predicate<Row> isReplaceable, int entryVersion)
+  Registration register(Row row, Predicate<Row> isReplaceable, ReplayRules rules)
       throws IOException {
     BatchId batch = row.batch();
     Optional<Row> resident = findResidentRow(batch.producer());
@@ -178,7 +175,7 @@ public final class ProducerTable {
       return new Registration(Registration.Outcome.CONFLICT, latest.batch().sequence());
     }
     boolean isRetry = latest != null && batch.equals(latest.batch());
-    if (latest != null && isRetry && entryVersion >= 6) {
+    if (latest != null && isRetry && rules.evictsProducers()) {
       return createResult(Registration.Outcome.RETRY, latest);
     }
     storeRow(row, archived);

@@ -110,7 +110,7 @@ public final class RequestTable {
         return registeredRequests.replaceRow(row);
       }
     }
-    return registeredRequests.register(row, unused -> false, entry.version());
+    return registeredRequests.register(row, unused -> false, entry.getRules());
   }
 
   /** See {@link BlockAppender#predictAppend}. */
@@ -130,7 +130,7 @@ public final class RequestTable {
             part.receipt()),
         clocks.getProducerClockMs(),
         unused -> false,
-        entry.version(),
+        entry.getRules(),
         sink);
   }
 

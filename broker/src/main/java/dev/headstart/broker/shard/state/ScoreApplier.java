@@ -1,6 +1,7 @@
 package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.core.legacy.LegacyScoreRun;
 import dev.headstart.core.record.ScoreCodes;
 import dev.headstart.core.record.ScoreRun;
 import dev.headstart.core.record.SegmentRecord;
@@ -55,7 +56,7 @@ final class ScoreApplier {
       return;
     }
     scanner.forgetKeyIds();
-    int maxKeyCount = isCurrentFormat ? Integer.MAX_VALUE : ScoreRun.MAX_RELEASED_KEYS;
+    int maxKeyCount = isCurrentFormat ? Integer.MAX_VALUE : LegacyScoreRun.MAX_KEY_COUNT;
     for (long offset = scoreLog.getEndOffset(); offset < command.getEndOffset(); ) {
       int[] keyIds = addToSeries(command, offset, clockMs, timeMs, isCurrentFormat);
       offset += keyIds.length;
@@ -115,7 +116,7 @@ final class ScoreApplier {
             timeMs == SegmentRecord.NO_TIME
                 ? null
                 : Arrays.copyOfRange(command.models(), start, start + count));
-    byte[] payload = isCurrentFormat ? run.encode() : run.encodeReleased();
+    byte[] payload = isCurrentFormat ? run.encode() : run.encodeLegacy();
     foldScores(run, count);
     // The table changes first, so that a summary is never behind output that a consumer has read.
     builder.finishRun(run, scoreLog.getEndOffset(), clockMs);

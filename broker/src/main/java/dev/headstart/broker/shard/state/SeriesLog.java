@@ -198,7 +198,7 @@ public final class SeriesLog {
   void beginEntry(LogEntry entry, SegmentLog.RollPolicy policy) {
     this.policy = policy;
     settings = entry.settings().series();
-    writesCompactRecords = entry.version() >= 6;
+    writesCompactRecords = entry.getRules().writesCompactRecords();
   }
 
   /** Makes every second before that of {@code timeMs} final. */

@@ -212,7 +212,7 @@ record SeriesSection(
   private LatencyBuckets readLatencies(BinaryReader reader) {
     return isCompact
         ? LatencyBuckets.readCompact(second, reader)
-        : LatencyBuckets.readReleased(reader);
+        : LatencyBuckets.readLegacy(reader);
   }
 
   private static int readLength(BinaryReader reader, boolean isCompact) {

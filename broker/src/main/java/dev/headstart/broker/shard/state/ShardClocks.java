@@ -23,7 +23,7 @@ final class ShardClocks {
     clockMs = Math.max(clockMs, entry.clockMs());
     producerClockMs = Math.max(producerClockMs, entry.producerClockMs());
     timeMs = Math.max(timeMs, entry.timeMs());
-    if (entry.version() >= 5) {
+    if (entry.getRules().excludesOutages()) {
       recordClock.addOutage(clockMs, Math.min(stepMs, entry.outageMs() - getOutageMs()));
       keyClock.addOutage(clockMs, stepMs - producerStepMs);
     }

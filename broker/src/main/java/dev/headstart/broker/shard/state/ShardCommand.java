@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.legacy.LegacyCommands;
 import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.MatchTag;
@@ -36,30 +37,23 @@ public sealed interface ShardCommand {
 
   private static ShardCommand readFields(int type, BinaryReader reader) {
     return switch (type) {
-      case Register.UNVERSIONED_TYPE -> new Register(BatchCodec.readUnversionedAttempt(reader));
       case Register.TYPE -> new Register(BatchCodec.readAttempt(reader));
-      case Append.TYPE_WITHOUT_RECEIPT ->
-          new Append(BatchCodec.readBatch(reader), Append.readChunks(reader));
       case Append.TYPE ->
           new Append(
               BatchCodec.readBatch(reader),
               Append.readChunks(reader),
               BatchCodec.readReceipt(reader));
-      case RegisterAndAppend.UNVERSIONED_TYPE ->
-          new RegisterAndAppend(
-              BatchCodec.readUnversionedAttempt(reader), Append.readChunks(reader));
       case RegisterAndAppend.TYPE ->
           new RegisterAndAppend(BatchCodec.readAttempt(reader), Append.readChunks(reader));
-      case AppendPart.TYPE_WITHOUT_RECEIPT, AppendPart.TYPE ->
+      case AppendPart.TYPE ->
           new AppendPart(
               reader.readInt(),
               reader.readInt(),
               BatchCodec.readBatch(reader),
               Append.readChunks(reader),
-              type == AppendPart.TYPE ? BatchCodec.readReceipt(reader) : Receipt.NONE);
+              BatchCodec.readReceipt(reader));
       case CombinedAppend.TYPE ->
           new CombinedAppend(reader.readList(CombinedMember::readFrom), Append.readChunks(reader));
-      case Scores.TYPE_WITHOUT_MODELS -> new Scores(reader.readLong(), reader.readFloats());
       case Scores.TYPE -> Scores.readFields(reader);
       case Refuse.TYPE -> Refuse.readFields(reader);
       case RecordWait.TYPE ->
@@ -72,13 +66,11 @@ public sealed interface ShardCommand {
       case AddLateCommits.TYPE -> new AddLateCommits(reader.readList(LateCommits::readRow));
       case AgreeTagValues.TYPE -> AgreeTagValues.readFields(reader);
       case AddNotes.TYPE -> new AddNotes(reader.readBytes());
-      case SetRetention.UNVERSIONED_TYPE ->
-          new SetRetention(RetentionOverride.readUnversioned(reader));
       case SetRetention.TYPE -> new SetRetention(RetentionOverride.readFrom(reader));
       case RaiseFloor.TYPE -> RaiseFloor.readFields(reader);
       case CommitGap.TYPE -> new CommitGap(reader.readLong());
       case RetryResults.TYPE -> new RetryResults(reader.readList(RetryResults.Result::readFrom));
-      default -> throw new CorruptDataException("unknown shard command type " + type);
+      default -> readFrom(LegacyCommands.convertCommand(type, reader));
     };
   }
 
@@ -92,7 +84,6 @@ public sealed interface ShardCommand {
 
   /** Makes the attempt's batch its producer's latest, on the producer's home shard. */
   record Register(BatchAttempt attempt) implements ShardCommand {
-    private static final int UNVERSIONED_TYPE = 1;
     private static final int TYPE = 28;
 
     @Override
@@ -110,7 +101,6 @@ public sealed interface ShardCommand {
   /** Gives the messages of {@code batch} the next offsets, unless the shard already has them. */
   record Append(BatchId batch, List<ShardBlock.Chunk> chunks, Receipt receipt)
       implements ChunkCarrier {
-    private static final int TYPE_WITHOUT_RECEIPT = 2;
     private static final int TYPE = 29;
 
     /** Creates the command as releases before 0.5 wrote it. */
@@ -176,7 +166,6 @@ public sealed interface ShardCommand {
    */
   record RegisterAndAppend(BatchAttempt attempt, List<ShardBlock.Chunk> chunks)
       implements ChunkCarrier {
-    private static final int UNVERSIONED_TYPE = 8;
     private static final int TYPE = 30;
 
     @Override
@@ -204,7 +193,6 @@ public sealed interface ShardCommand {
   record AppendPart(
       int firstIndex, int totalCount, BatchId batch, List<ShardBlock.Chunk> chunks, Receipt receipt)
       implements ChunkCarrier {
-    private static final int TYPE_WITHOUT_RECEIPT = 6;
     private static final int TYPE = 31;
 
     @Override
@@ -281,7 +269,6 @@ public sealed interface ShardCommand {
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Scores(long firstOffset, float[] scores, String[] models) implements ShardCommand {
-    private static final int TYPE_WITHOUT_MODELS = 3;
     private static final int TYPE = 7;
 
     /** Creates scores whose model is unknown. */
@@ -589,7 +576,6 @@ public sealed interface ShardCommand {
 
   /** Replaces the retention override, unless the shard has one with a higher version. */
   record SetRetention(RetentionOverride retention) implements ShardCommand {
-    private static final int UNVERSIONED_TYPE = 4;
     private static final int TYPE = 5;
 
     @Override

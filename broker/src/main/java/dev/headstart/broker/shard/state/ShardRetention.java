@@ -64,7 +64,7 @@ final class ShardRetention {
   void expireRecords(LogEntry entry) throws IOException {
     long cutoffMs = clocks.computeRecordCutoffMs(getRecordRetentionMs(entry.settings()));
     logs.scores().dropThroughClock(cutoffMs);
-    if (entry.version() >= 5) {
+    if (entry.getRules().marksScoreExpiry()) {
       scoreMarks.addMark(clocks.getClockMs(), logs.scores().getEndOffset());
       scoreMarks.expireThrough(cutoffMs);
     }
@@ -73,7 +73,7 @@ final class ShardRetention {
 
   void expireSeriesAndHistory(LogEntry entry) throws IOException {
     long cutoffMs = clocks.computeRecordCutoffMs(getSeriesRetentionMs(entry.settings()));
-    if (entry.version() >= 6) {
+    if (entry.getRules().marksSeriesExpiry()) {
       series.getExpiryMarks().addMark(clocks.getClockMs(), logs.series().getEndOffset());
       historyMarks.addMark(clocks.getClockMs(), logs.history().getEndOffset());
     }

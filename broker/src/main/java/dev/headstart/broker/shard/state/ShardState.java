@@ -84,7 +84,7 @@ public final class ShardState {
 
     long seriesRetentionMs = retention.getSeriesRetentionMs(entry.settings());
     series.beginEntry(entry, ShardRetention.createRollPolicy(entry.settings(), seriesRetentionMs));
-    if (entry.version() >= 6) {
+    if (entry.getRules().recordsActivity()) {
       ingress.openSecond(
           getTimeMs(),
           getClockMs(),
@@ -99,7 +99,7 @@ public final class ShardState {
     for (ShardCommand command : entry.commands()) {
       long firstOffset = getAdmittedCount();
       Registration result = applyCommand(command, entry);
-      if (entry.version() >= 6) {
+      if (entry.getRules().recordsActivity()) {
         recordActivity(command, result, firstOffset);
       }
       results.add(result);
@@ -199,7 +199,8 @@ public final class ShardState {
         && timeline.allowsScoredCount(newScores.getEndOffset(), getTimeMs())) {
       SegmentLog.RollPolicy policy =
           ShardRetention.createRollPolicy(settings, retention.getRecordRetentionMs(settings));
-      scoreApplier.applyScores(newScores, getClockMs(), getTimeMs(), policy, entry.version() >= 6);
+      scoreApplier.applyScores(
+          newScores, getClockMs(), getTimeMs(), policy, entry.getRules().writesCompactRecords());
     } else if (command instanceof ShardCommand.RetryResults results) {
       SegmentLog.RollPolicy policy =
           ShardRetention.createRollPolicy(settings, retention.getRecordRetentionMs(settings));
@@ -264,7 +265,10 @@ public final class ShardState {
 
   private void expireKeys(LogEntry entry) {
     // A key is not idle while one of its messages waits for a score.
-    long backlogAgeMs = entry.version() < 5 ? 0 : Math.max(0, getClockMs() - oldestUnscoredClockMs);
+    long backlogAgeMs =
+        !entry.getRules().keepsKeysWithBacklog()
+            ? 0
+            : Math.max(0, getClockMs() - oldestUnscoredClockMs);
     keys.expireRows(
         clocks.computeKeyCutoffMs(retention.getStateRetentionMs(entry.settings()) + backlogAgeMs),
         retention.getEarliestOffset());

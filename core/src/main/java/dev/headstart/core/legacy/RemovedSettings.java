@@ -1,11 +1,11 @@
-package dev.headstart.core.config;
+package dev.headstart.core.legacy;
 
 import java.util.Map;
 
 /** The settings of earlier releases that no longer exist. */
-final class RemovedSettings {
+public final class RemovedSettings {
   /** What to do instead, by dotted key. */
-  static final Map<String, String> UPGRADE_STEPS =
+  public static final Map<String, String> UPGRADE_STEPS =
       Map.of(
           "autoscaler.signals.min_sentiment_swing",
           "delete it, because min_keyword_share now applies to sentiment too, and divide noise_margin by 3 if you set it",
