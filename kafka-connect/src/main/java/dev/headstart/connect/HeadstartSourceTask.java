@@ -102,7 +102,7 @@ public final class HeadstartSourceTask extends SourceTask {
       startShardLoops("the corrections of shard ", isOwned, reader::readShard);
     }
     if (settings.getString(HeadstartSourceConnector.SERIES_TOPIC) != null) {
-      SeriesReader reader = new SeriesReader(settings, connection, offsets, queue);
+      SeriesRowReader reader = new SeriesRowReader(settings, connection, offsets, queue);
       var unused = threads.startLoop("the series", () -> reader.readMatches(isOwned));
     }
   }

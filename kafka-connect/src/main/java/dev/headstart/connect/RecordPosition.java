@@ -29,9 +29,9 @@ record RecordPosition(Map<String, ?> source, long major, long minor) {
   private enum Kind {
     SHARD("shard", ScoreReader.NEXT_OFFSET, null),
     CORRECTIONS(CorrectionReader.PARTITION_KEY, CorrectionReader.POSITION, null),
-    SERIES("series", SeriesReader.START_MS, SeriesReader.ROW_COUNT),
-    PLAYER_SERIES("player_series", SeriesReader.START_MS, SeriesReader.ROW_COUNT),
-    TAG_SERIES("tag_series", SeriesReader.START_MS, SeriesReader.ROW_COUNT);
+    SERIES("series", SeriesRowReader.START_MS, SeriesRowReader.ROW_COUNT),
+    PLAYER_SERIES("player_series", SeriesRowReader.START_MS, SeriesRowReader.ROW_COUNT),
+    TAG_SERIES("tag_series", SeriesRowReader.START_MS, SeriesRowReader.ROW_COUNT);
 
     private static final Kind[] ALL = values();
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Queues the final rows of a task's matches. It polls them from one thread, because a cluster lists
  * the matches of many days, and a stream for each would use up its connections.
  */
-final class SeriesReader {
+final class SeriesRowReader {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final long POLL_INTERVAL_MS = 250;
   private static final long LIST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
@@ -65,7 +65,7 @@ final class SeriesReader {
   private final RecordQueue queue;
   private final Map<String, Position> positions = new HashMap<>();
 
-  SeriesReader(
+  SeriesRowReader(
       AbstractConfig settings,
       ClusterConnection connection,
       OffsetStorageReader offsets,
@@ -85,7 +85,7 @@ final class SeriesReader {
       long nowMs = System.currentTimeMillis();
       if (System.nanoTime() >= nextListNs) {
         nextListNs = System.nanoTime() + LIST_INTERVAL_NS;
-        Set<String> matches = connection.retryCall(SeriesReader::listMatches);
+        Set<String> matches = connection.retryCall(SeriesRowReader::listMatches);
         positions
             .values()
             .removeIf(position -> position.isDormant(nowMs) && !matches.contains(position.match));

@@ -1,5 +1,8 @@
-package dev.headstart.benchmarks;
+package dev.headstart.benchmarks.launcher;
 
+import dev.headstart.benchmarks.CpuOption;
+import dev.headstart.benchmarks.FreeScorerProvider;
+import dev.headstart.benchmarks.TextsOption;
 import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;

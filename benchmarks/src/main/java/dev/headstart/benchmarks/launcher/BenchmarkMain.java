@@ -1,4 +1,4 @@
-package dev.headstart.benchmarks;
+package dev.headstart.benchmarks.launcher;
 
 import dev.headstart.benchmarks.cluster.BurstCommand;
 import dev.headstart.benchmarks.cluster.ClientCommand;
