@@ -3,9 +3,9 @@ package dev.headstart.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.codec.ByteSearch;
+import dev.headstart.core.codec.Sha256;
 import java.io.IOException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 
 /**
@@ -26,11 +26,7 @@ final class LineSequencer {
   private long lastSequence;
 
   LineSequencer(String timelineId) {
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java runtime has SHA-256", e);
-    }
+    digest = Sha256.createDigest();
     digest.update((timelineId + "\n").getBytes(UTF_8));
   }
 

@@ -41,20 +41,8 @@ public record TenantStatement(
    * @param scope that of the requesting token; if null, all matches that the tenant owned in the
    *     range
    * @param maxBytes see {@link RangeReport#buildReport}
+   * @param onlyMatch if not null, the statement judges no other match, and is faster to build
    */
-  public static TenantStatement buildStatement(
-      HistorySource source,
-      String tenant,
-      @Nullable TenantScope scope,
-      long fromMs,
-      long toMs,
-      Duration maxDuration,
-      long maxBytes)
-      throws IOException {
-    return buildStatement(source, tenant, scope, null, fromMs, toMs, maxDuration, maxBytes);
-  }
-
-  /** With {@code onlyMatch}, the statement judges no other match, and is faster to build. */
   public static TenantStatement buildStatement(
       HistorySource source,
       String tenant,

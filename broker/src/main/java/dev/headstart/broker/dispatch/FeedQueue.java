@@ -28,11 +28,7 @@ public final class FeedQueue {
   private long cutOffset;
   private long endOffset;
 
-  public FeedQueue(long firstOffset, ScoreListener listener) {
-    this(firstOffset, listener, () -> true);
-  }
-
-  FeedQueue(long firstOffset, ScoreListener listener, BooleanSupplier canPark) {
+  public FeedQueue(long firstOffset, ScoreListener listener, BooleanSupplier canPark) {
     this.canPark = canPark;
     this.listener = listener;
     deliveredOffset = firstOffset;

@@ -6,6 +6,7 @@ import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.http.SharedLimit;
+import dev.headstart.broker.http.ThreadPools;
 import dev.headstart.core.Json;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.HistorySource;
@@ -14,7 +15,6 @@ import dev.headstart.report.RangeReport;
 import dev.headstart.report.RangeUsage;
 import dev.headstart.report.ReportFiles;
 import dev.headstart.report.TenantStatement;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,9 +22,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** {@code GET /v1/report} and {@code /v1/usage}, which read the history on threads of their own. */
@@ -49,8 +46,9 @@ final class ReportRoutes {
 
   private final HistorySource source;
   private final LongSupplier confirmedTimeMs;
-  private final Executor reportExecutor = createExecutor("report", 1);
-  private final Executor usageExecutor = createExecutor("usage", USAGE_THREAD_COUNT);
+  private final Executor reportExecutor = ThreadPools.createIdleEndingPool("report", 1);
+  private final Executor usageExecutor =
+      ThreadPools.createIdleEndingPool("usage", USAGE_THREAD_COUNT);
 
   private interface HistoryTask {
     ApiResponse run() throws IOException;
@@ -76,20 +74,6 @@ final class ReportRoutes {
         AccessRole.CONSUME,
         new SharedLimit(MAX_USAGE_REQUESTS)
             .limitRequests("the limit on usage requests in progress", routes::getUsage));
-  }
-
-  /** The routes' limits bound the queue. Idle threads end, so the executor needs no closing. */
-  private static Executor createExecutor(String name, int threadCount) {
-    ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(name, true));
-    executor.allowCoreThreadTimeOut(true);
-    return executor;
   }
 
   private CompletableFuture<ApiResponse> getUsage(ApiRequest request) {

@@ -3,6 +3,7 @@ package dev.headstart.broker.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.codec.Sha256;
 import dev.headstart.core.config.Tenant;
 import dev.headstart.core.io.UserFiles;
 import dev.headstart.core.message.Identifiers;
@@ -12,8 +13,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -184,11 +183,6 @@ final class AccessTokens {
   }
 
   private static String computeDigest(String token) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JVM has SHA-256", e);
-    }
+    return HexFormat.of().formatHex(Sha256.createDigest().digest(token.getBytes(UTF_8)));
   }
 }

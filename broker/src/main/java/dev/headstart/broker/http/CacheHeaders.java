@@ -1,7 +1,6 @@
 package dev.headstart.broker.http;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import dev.headstart.core.codec.Sha256;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.function.Supplier;
@@ -21,13 +20,8 @@ public final class CacheHeaders {
 
   /** Returns a quoted entity tag that depends only on {@code content}. */
   public static String computeEntityTag(byte[] content) {
-    try {
-      byte[] digest =
-          Arrays.copyOf(MessageDigest.getInstance("SHA-256").digest(content), TAG_BYTES);
-      return '"' + Base64.getUrlEncoder().encodeToString(digest) + '"';
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("this JDK lacks SHA-256", e);
-    }
+    byte[] digest = Arrays.copyOf(Sha256.createDigest().digest(content), TAG_BYTES);
+    return '"' + Base64.getUrlEncoder().encodeToString(digest) + '"';
   }
 
   /** Returns 304 if the request names {@code entityTag}, and otherwise the supplied response. */

@@ -6,7 +6,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** Creates the pools on which streams encode their bodies. */
+/** Creates the pools on which routes build and encode their responses. */
 public final class ThreadPools {
   private ThreadPools() {}
 

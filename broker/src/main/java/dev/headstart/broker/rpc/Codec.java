@@ -1,7 +1,6 @@
 package dev.headstart.broker.rpc;
 
 import dev.headstart.core.Json;
-import java.util.Optional;
 import java.util.function.Function;
 
 /** The encoding of a request or a response. */
@@ -11,12 +10,5 @@ public record Codec<T>(Function<T, byte[]> encoder, Function<byte[], T> decoder)
 
   public static <T> Codec<T> ofJson(Class<T> type) {
     return new Codec<>(Json::encode, bytes -> Json.decode(bytes, type));
-  }
-
-  /** Encodes an empty value as no bytes. */
-  public static <T> Codec<Optional<T>> ofOptionalJson(Class<T> type) {
-    return new Codec<>(
-        value -> value.map(Json::encode).orElse(new byte[0]),
-        bytes -> bytes.length == 0 ? Optional.empty() : Optional.of(Json.decode(bytes, type)));
   }
 }

@@ -10,20 +10,6 @@ import java.util.concurrent.CompletableFuture;
  * I/O threads, so their callbacks must be short.
  */
 public interface ChunkSource {
-  /** For a cluster without lanes, in which no reference exists. */
-  ChunkSource WITHOUT_LANES =
-      new ChunkSource() {
-        @Override
-        public CompletableFuture<Optional<byte[]>> loadChunk(ChunkReference reference) {
-          return CompletableFuture.failedFuture(
-              new ShardUnavailableException("the cluster has no lane " + reference.lane()));
-        }
-
-        @Override
-        public List<Integer> listHolderIds(ChunkReference reference) {
-          return List.of();
-        }
-      };
 
   /**
    * Loads the chunk's Zstandard frame, from this broker's replica of the lane or from another's,

@@ -6,21 +6,6 @@ import java.util.OptionalLong;
 
 /** What this broker's topology says of the lanes. Thread-safe; no method blocks. */
 public interface LaneDirectory {
-  LaneDirectory WITHOUT_LANES =
-      new LaneDirectory() {
-        @Override
-        public Map<Integer, LaneStatus> getStatuses() {
-          return Map.of();
-        }
-
-        @Override
-        public OptionalLong findServingVersion() {
-          return OptionalLong.of(0);
-        }
-
-        @Override
-        public void advanceLane(int lane, LaneStatus status, long servingVersion) {}
-      };
 
   /** Returns every lane that the cluster has had, by id. */
   Map<Integer, LaneStatus> getStatuses();

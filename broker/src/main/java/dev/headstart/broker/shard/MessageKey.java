@@ -58,10 +58,6 @@ public final class MessageKey implements Comparable<MessageKey> {
     throw new CorruptDataException("the name at index " + start + " exceeds its array");
   }
 
-  public MessageKey copy() {
-    return wrap(toByteArray());
-  }
-
   @JsonValue
   public byte[] toByteArray() {
     return Arrays.copyOfRange(bytes, start, end);

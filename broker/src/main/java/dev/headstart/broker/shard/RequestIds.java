@@ -2,9 +2,9 @@ package dev.headstart.broker.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.headstart.core.codec.Sha256;
 import dev.headstart.core.config.Tenant;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ public final class RequestIds {
   private static final int TENANT_START = KEY_PREFIX.length() + DIGEST_BYTES / 3 * 4;
 
   private static final ThreadLocal<MessageDigest> DIGESTS =
-      ThreadLocal.withInitial(RequestIds::createDigest);
+      ThreadLocal.withInitial(Sha256::createDigest);
 
   private RequestIds() {}
 
@@ -61,13 +61,5 @@ public final class RequestIds {
 
   public static String getTenantName(String keyId) {
     return keyId.length() == TENANT_START ? Tenant.DEFAULT_NAME : keyId.substring(TENANT_START);
-  }
-
-  private static MessageDigest createDigest() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JVM must provide SHA-256", e);
-    }
   }
 }

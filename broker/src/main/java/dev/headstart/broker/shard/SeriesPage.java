@@ -56,11 +56,6 @@ public record SeriesPage(
     }
   }
 
-  /** Creates the page of a query that is not by tag. */
-  public SeriesPage(long earliestSecond, long nextSecond, List<Row> rows) {
-    this(earliestSecond, nextSecond, rows, TagValues.NONE);
-  }
-
   public static SeriesPage readFrom(BinaryReader reader) {
     return new SeriesPage(
         reader.readLong(),

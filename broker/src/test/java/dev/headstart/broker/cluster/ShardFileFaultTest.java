@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.BatchId;
-import dev.headstart.broker.shard.ChunkSource;
 import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.lane.NoLanes;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.routing.TextHashDispatcher;
 import dev.headstart.broker.shard.scoring.ChunkScorer;
@@ -159,8 +159,7 @@ class ShardFileFaultTest extends ClusterTestBase {
                 new TextHashDispatcher(),
                 new ShardPeers(
                     id,
-                    ChunkScorer.start(
-                        new TextHashDispatcher(), ChunkSource.WITHOUT_LANES, resources),
+                    ChunkScorer.start(new TextHashDispatcher(), NoLanes.CHUNKS, resources),
                     shard -> List.of(id),
                     (peer, fetch) -> new CompletableFuture<>()),
                 () -> 0,

@@ -29,7 +29,7 @@ final class SharedFleet {
   private final class Broker {
     final TaskScheduler scheduler =
         new TaskScheduler(AdmissionConfig.DEFAULTS.deadline(), text -> {});
-    final FeedQueue feed = new FeedQueue(0, this::recordScores);
+    final FeedQueue feed = new FeedQueue(0, this::recordScores, () -> true);
     final NavigableMap<Long, Long> offeredMsByOffset = new TreeMap<>();
     final NavigableMap<Long, Long> waitMsByOffset = new TreeMap<>(Map.of(0L, 0L));
     final double trafficShare;

@@ -88,7 +88,8 @@ class MatchRoutesTest {
     public CompletableFuture<SeriesPage> readSeries(SeriesQuery query) {
       readListener.run();
       if (stalledReadCount.getAndDecrement() > 0) {
-        return completedFuture(new SeriesPage(earliestSecond, query.fromSecond(), List.of()));
+        return completedFuture(
+            new SeriesPage(earliestSecond, query.fromSecond(), List.of(), TagValues.NONE));
       }
       long first = Math.max(query.fromSecond(), Math.max(100, earliestSecond));
       long next = Math.max(first, Math.min(130, first + 7));
@@ -110,7 +111,7 @@ class MatchRoutesTest {
           ? failedFuture(new ShardUnavailableException("no leader"))
           : query.fromSecond() > 130
               ? new CompletableFuture<>()
-              : completedFuture(new SeriesPage(earliestSecond, next, rows));
+              : completedFuture(new SeriesPage(earliestSecond, next, rows, TagValues.NONE));
     }
 
     @Override

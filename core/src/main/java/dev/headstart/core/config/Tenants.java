@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.headstart.core.message.Utf8Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -196,10 +195,6 @@ public final class Tenants {
     return floorIndex >= 0 && match.startsWith(prefixes.get(floorIndex))
         ? prefixes.get(floorIndex)
         : "";
-  }
-
-  public Tenant getOwner(Utf8Slice match) {
-    return getOwner(match.getBytes(), match.getOffset(), match.getLength());
   }
 
   /** Like {@link #getOwner(String)}, for the UTF-8 bytes of a match. */

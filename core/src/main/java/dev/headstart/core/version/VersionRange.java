@@ -19,10 +19,6 @@ public record VersionRange(int min, int max) {
     return new VersionRange(FIRST_ROLLING_VERSION, 4);
   }
 
-  public boolean contains(int version) {
-    return min <= version && version <= max;
-  }
-
   @Override
   public String toString() {
     return min == max ? "version " + min : "versions " + min + " to " + max;

@@ -50,7 +50,7 @@ final class SimulatedBroker implements ControllerOutput {
     clock = cluster.clock;
     process = new SimulatedProcess(clock, "broker-" + id);
     shard = cluster.shards.get(id);
-    feed = new FeedQueue(shard.scoredCount, shard);
+    feed = new FeedQueue(shard.scoredCount, shard, () -> true);
     scheduler.addFeed(feed);
     shard.offerMessages(shard.scoredCount, scheduler, feed);
     HeadstartConfig config = ClusterSimulation.CONFIG;

@@ -101,7 +101,8 @@ class Ec2ExampleTest {
         waitUntil("630 machines run", () -> ec2.countMachines("running") >= 630);
         System.out.printf("Launched in %.1f s%n", (System.nanoTime() - startNs) / 1e9);
         assertThat(ec2.getErrorCodes()).isSubsetOf(Set.of("RequestLimitExceeded"));
-        CommandProvider provider = new CommandProvider(createConfig(ec2).provisioner());
+        CommandProvider provider =
+            new CommandProvider(createConfig(ec2).provisioner(), Optional.empty());
         waitUntil("630 machines are listed", () -> listInstances(provider).size() == 630);
         assertThat(testbed.getReport().workers())
             .hasSize(630)
@@ -130,7 +131,8 @@ class Ec2ExampleTest {
   void repeatedLaunchesLeaveOneMachineForEachId() throws Exception {
     List<String> instanceIds = IntStream.range(0, 3).mapToObj(index -> "ec2--w" + index).toList();
     try (MockEc2 ec2 = new MockEc2((machine, event) -> {})) {
-      CommandProvider provider = new CommandProvider(createConfig(ec2).provisioner());
+      CommandProvider provider =
+          new CommandProvider(createConfig(ec2).provisioner(), Optional.empty());
       ec2.dropLaunchResponses(1);
       provider.launchInstances(instanceIds);
       assertThat(ec2.countMachines("running")).isEqualTo(3);
@@ -151,7 +153,8 @@ class Ec2ExampleTest {
   @Test
   void repeatedLaunchCreatesNoSecondMachineBeforeTheFirstIsListed() throws Exception {
     try (MockEc2 ec2 = new MockEc2((machine, event) -> {})) {
-      CommandProvider provider = new CommandProvider(createConfig(ec2).provisioner());
+      CommandProvider provider =
+          new CommandProvider(createConfig(ec2).provisioner(), Optional.empty());
       ec2.setMachinesHidden(true);
 
       provider.launchInstances(List.of("ec2--w0"));
@@ -165,7 +168,8 @@ class Ec2ExampleTest {
   void halvedRetryOfALaunchWithoutAResponseCreatesNoSecondMachine() throws Exception {
     List<String> instanceIds = List.of("ec2--w0", "ec2--w1");
     try (MockEc2 ec2 = new MockEc2((machine, event) -> {})) {
-      CommandProvider provider = new CommandProvider(createConfig(ec2).provisioner());
+      CommandProvider provider =
+          new CommandProvider(createConfig(ec2).provisioner(), Optional.empty());
       ec2.dropLaunchResponses(2);
       assertThatIOException().isThrownBy(() -> provider.launchInstances(instanceIds));
 

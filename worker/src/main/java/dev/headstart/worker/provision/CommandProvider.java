@@ -13,9 +13,6 @@ import java.util.function.ObjIntConsumer;
 /** Manages instances through the operator's own commands. Thread-safe. */
 public record CommandProvider(ProvisionerConfig config, Optional<String> zone)
     implements InstanceProvider {
-  public CommandProvider(ProvisionerConfig config) {
-    this(config, Optional.empty());
-  }
 
   @Override
   public void launchInstances(List<String> instanceIds) throws IOException, InterruptedException {

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -213,7 +214,7 @@ class InstanceProvisionerTest implements WorkerListener {
         new InstanceProvisioner(
             "a",
             config,
-            new CommandProvider(config),
+            new CommandProvider(config, Optional.empty()),
             resources.add(new BrokerLinks(Transport.createForAgent(SecurityConfig.DEFAULTS))),
             this));
   }

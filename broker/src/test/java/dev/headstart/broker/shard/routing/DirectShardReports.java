@@ -5,6 +5,7 @@ import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.shard.LaneDirectory;
 import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.broker.shard.lane.NoLanes;
 import dev.headstart.replication.Replication;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +41,7 @@ public record DirectShardReports(Supplier<List<ShardStatistics>> statistics)
 
   @Override
   public LaneDirectory getLanes() {
-    return LaneDirectory.WITHOUT_LANES;
+    return NoLanes.DIRECTORY;
   }
 
   @Override

@@ -11,13 +11,13 @@ import dev.headstart.broker.replication.InMemoryReplication;
 import dev.headstart.broker.rpc.ClusterTimeSource;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.BatchId;
-import dev.headstart.broker.shard.ChunkSource;
 import dev.headstart.broker.shard.LossGap;
 import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.ShardPosition;
 import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.broker.shard.lane.NoLanes;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.scoring.ChunkScorer;
 import dev.headstart.broker.shard.scoring.ShardPeers;
@@ -138,8 +138,7 @@ class ReadRouterTest {
                 new TextHashDispatcher(),
                 new ShardPeers(
                     0,
-                    ChunkScorer.start(
-                        new TextHashDispatcher(), ChunkSource.WITHOUT_LANES, resources),
+                    ChunkScorer.start(new TextHashDispatcher(), NoLanes.CHUNKS, resources),
                     shard -> List.of(0),
                     (id, fetch) -> new CompletableFuture<>()),
                 () -> 0,

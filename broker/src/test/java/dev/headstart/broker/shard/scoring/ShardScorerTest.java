@@ -4,8 +4,8 @@ import static dev.headstart.broker.http.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.shard.BatchId;
-import dev.headstart.broker.shard.ChunkSource;
 import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.lane.NoLanes;
 import dev.headstart.broker.shard.state.FileRepairer;
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
@@ -42,7 +42,7 @@ class ShardScorerTest {
     ShardPeers peers =
         new ShardPeers(
             0,
-            ChunkScorer.start(dispatcher, ChunkSource.WITHOUT_LANES, resources),
+            ChunkScorer.start(dispatcher, NoLanes.CHUNKS, resources),
             shard -> List.of(0),
             (peerId, call) -> new CompletableFuture<>());
     scorer =

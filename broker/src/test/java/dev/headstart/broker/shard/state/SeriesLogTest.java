@@ -7,6 +7,7 @@ import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
 import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.TagValues;
 import dev.headstart.core.history.LatencyPage;
 import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.io.FileTrees;
@@ -143,7 +144,9 @@ class SeriesLogTest {
     assertThat(series.readLatencies(LatencyQuery.ofAllMatches(0)).firstSecond())
         .isEqualTo(receivedTimesMs.get(0) / 1000 + 1);
     assertThat(series.readPage(query))
-        .isEqualTo(new SeriesPage(receivedTimesMs.get(0) / 1000 + 1, timeMs / 1000, List.of()));
+        .isEqualTo(
+            new SeriesPage(
+                receivedTimesMs.get(0) / 1000 + 1, timeMs / 1000, List.of(), TagValues.NONE));
     assertThat(series.listMatches("", 10).names()).isEmpty();
   }
 
