@@ -3,9 +3,7 @@ package dev.headstart.report;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.control.ClusterStatus;
-import dev.headstart.core.control.MatchStatus;
 import dev.headstart.core.control.ScalingDecision;
-import dev.headstart.core.control.TenantStatus;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.HistorySource;
 import dev.headstart.core.history.LatencyPage;
@@ -45,9 +43,6 @@ public final class RangeReport {
   /** Brokers store the notes of a second, and score its messages, in about this time. */
   private static final long SETTLING_TIME_MS = 2500;
 
-  /** An estimate for the {@link ReportBudget}. */
-  private static final int ITEM_BYTES = 1024;
-
   private static final String UNSCORED =
       "the messages that were received from then on are not all scored yet";
 
@@ -70,13 +65,11 @@ public final class RangeReport {
   private final List<Report.Decision> decisions = new ArrayList<>();
   private final TenantLedger ledger;
   private final MatchMerger merger;
+  private final RangeSamples samples;
   private int durationS;
 
   /** The Unix second before which some shard's latencies have expired, or 0. */
   private long firstSecond;
-
-  private HistoryNote.@Nullable Sample openingSample;
-  private HistoryNote.@Nullable Sample latestSample;
 
   private RangeReport(
       HistorySource source,
@@ -103,6 +96,7 @@ public final class RangeReport {
     cost = new RangeCost(cluster.prices(), isShadow);
     this.merger = merger;
     ledger = new TenantLedger(tenants, startSecond);
+    samples = new RangeSamples(report, budget, ledger, merger, startMs);
     describeCluster(status).forEach(report::setParameter);
   }
 
@@ -345,7 +339,7 @@ public final class RangeReport {
           .filter(note -> seenItems.add(note.timeMs() + ":" + note.brokerId()))
           .forEach(note -> addNote(note, finalEndS));
     }
-    if (openingSample == null || latestSample == null || durationS == 0) {
+    if (samples.isEmpty() || durationS == 0) {
       throw new NoHistoryException(
           "the cluster has no finished history from "
               + Instant.ofEpochMilli(startMs)
@@ -353,10 +347,11 @@ public final class RangeReport {
     }
     // An empty range finds the position of fromMs.
     long firstPosition = source.readNotes(fromMs, 0, 0).next();
+    CostSampleSearch search = new CostSampleSearch(source, counts, cost);
     if (fromMs == startMs - MARGIN_S * 1000L) {
-      addEarlierCostSample(fromMs, firstPosition);
+      search.addEarlierCostSample(fromMs, firstPosition);
     }
-    addLaterCostSamples(toMs);
+    search.addLaterCostSamples(toMs, durationS);
     decisions.stream()
         .sorted(Comparator.comparingLong(Report.Decision::timeMs))
         .forEach(report::addDecision);
@@ -371,40 +366,9 @@ public final class RangeReport {
     addFailures(clusterStartS, notedEndS);
     addGaps(clusterStartS, Math.max(durationS, finalEndS));
 
-    report.setSignalRecords(openingSample.signalRecords(), latestSample.signalRecords());
+    samples.addSignalRecords();
     return report.build(
         cost.computeCost(durationS, openingEndS, report, ledger), null, Optional.empty());
-  }
-
-  /** An outage at the start of the range can have begun days before {@code endPosition}. */
-  private void addEarlierCostSample(long toMs, long endPosition) throws IOException {
-    long position = endPosition;
-    for (long stepCount = 64; position > 0 && !cost.hasOpeningSample(); stepCount *= 2) {
-      long searchedPosition = position;
-      position = Math.max(0, position - stepCount);
-      NotePage page = new NotePage(List.of(), position, false);
-      while (!page.complete() && page.next() < searchedPosition) {
-        page = source.readNotes(0, toMs, page.next());
-        addCostSamples(page);
-      }
-    }
-  }
-
-  /** A cluster that was shut down in the range can return days after it. */
-  private void addLaterCostSamples(long fromMs) throws IOException {
-    NotePage page = new NotePage(List.of(), 0, false);
-    while (!page.complete() && !cost.canComputeCost(durationS)) {
-      page = source.readNotes(fromMs, Long.MAX_VALUE, page.next());
-      addCostSamples(page);
-    }
-  }
-
-  private void addCostSamples(NotePage page) {
-    for (HistoryNote note : page.notes()) {
-      if (note.sample() != null) {
-        cost.addSample(toSecond(note.timeMs()), note.sample());
-      }
-    }
   }
 
   private void addFailures(int clusterStartS, int endS) {
@@ -462,13 +426,13 @@ public final class RangeReport {
     int second = toSecond(note.timeMs());
     budget.chargeBytes(
         2 * ReportBudget.MAP_ENTRY_BYTES
-            + (long) ITEM_BYTES * (note.events().size() + note.decisions().size()));
+            + (long) ReportBudget.ITEM_BYTES * (note.events().size() + note.decisions().size()));
     if (note.sample() != null) {
       budget.chargeBytes(4 * ReportBudget.MAP_ENTRY_BYTES);
       gaps.addSample(second, note.sample().problems());
       cost.addSample(second, note.sample());
       if (second < durationS) {
-        addSample(second, note.sample());
+        samples.addSample(second, note.sample());
       }
     }
     failures.addNote(second, note);
@@ -491,53 +455,6 @@ public final class RangeReport {
     for (ScalingDecision decision : note.decisions()) {
       if (counts.isInRange(toSecond(decision.timeMs())) && seenItems.add(decision)) {
         decisions.add(Report.Decision.of(decision, startMs));
-      }
-    }
-  }
-
-  private void addSample(int second, HistoryNote.Sample sample) {
-    HistoryNote.Sample previous = latestSample;
-    if (previous == null || sample.timeMs() > previous.timeMs()) {
-      latestSample = sample;
-    }
-    // The opening sample is the last one before the range, or else the first one in it.
-    if (openingSample == null
-        || (second < 0
-            ? sample.timeMs() > openingSample.timeMs() || openingSample.timeMs() > startMs + 500
-            : sample.timeMs() < openingSample.timeMs())) {
-      openingSample = sample;
-    }
-    budget.chargeBytes(ITEM_BYTES);
-    report.setCeiling(second, sample.ceiling());
-    long coldStarts =
-        previous == null ? 0 : Math.max(0, sample.coldStarts() - previous.coldStarts());
-    report.setFleet(second, FleetSample.of(sample.workers(), sample.load(), coldStarts));
-    if (second < 0) {
-      return;
-    }
-    sample.problems().stream()
-        .flatMap(code -> Problem.findByCode(code).stream())
-        .forEach(problem -> report.addProblem(second, problem));
-    sample.tenants().stream()
-        .filter(TenantStatus::alert)
-        .forEach(
-            tenant ->
-                ledger.setAlert(
-                    tenant.tenant(),
-                    second,
-                    Math.min(
-                        sample.ceiling(),
-                        Objects.requireNonNullElse(tenant.ceiling(), sample.ceiling()))));
-    for (MatchStatus match : sample.matches()) {
-      if (!merger.isNamed().test(match.match())) {
-        continue;
-      }
-      budget.chargeMatch(match.match(), second);
-      match
-          .signals()
-          .forEach((signal, level) -> report.recordSignal(second, match.match(), signal, level));
-      if (match.alert()) {
-        report.addAlert(second, match.match());
       }
     }
   }

@@ -13,6 +13,9 @@ import java.util.Map;
 final class ReportBudget {
   static final int MAP_ENTRY_BYTES = 144;
 
+  /** An estimate for a sample, an event or a decision. */
+  static final int ITEM_BYTES = 1024;
+
   private static final int MATCH_BYTES = 1024;
 
   /** The counters of a match, and its contract windows with their causes, for one period. */

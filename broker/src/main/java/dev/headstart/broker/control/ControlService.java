@@ -16,7 +16,6 @@ import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.FunctionAllowance;
 import dev.headstart.broker.dispatch.FunctionCalls;
-import dev.headstart.broker.dispatch.FunctionReport;
 import dev.headstart.broker.dispatch.WorkerStatistics;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.ingress.IngressGate;
@@ -24,7 +23,6 @@ import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.ShardStatistics;
-import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.control.AgentMessages;
@@ -53,7 +51,6 @@ public final class ControlService implements AutoCloseable {
   private static final long INTERVALS_PER_SECOND = 1000 / TrafficDigest.INTERVAL_MS;
 
   private final BrokerContext context;
-  private final Replication replication;
   private final ShardService shards;
   private final ClusterClock clock;
   private final Dispatcher dispatcher;
@@ -70,7 +67,7 @@ public final class ControlService implements AutoCloseable {
   private final UpdateFreshness freshness = new UpdateFreshness(IntervalTimer.getNowMs());
   private final AdmissionGate admission;
   private final AdmissionDriver admissionDriver;
-  private final ReportRelay relay = new ReportRelay();
+  private final ReportExchange reports;
   private final AdmissionLimiter limiter;
   private final IngressGate gate;
   private final BrokerReporter reporter;
@@ -93,12 +90,12 @@ public final class ControlService implements AutoCloseable {
       Dispatcher dispatcher)
       throws IOException {
     this.context = context;
-    this.replication = replication;
     this.shards = shards;
     this.clock = clock;
     this.dispatcher = dispatcher;
     HeadstartConfig config = context.config();
     int brokerId = context.address().id();
+    reports = new ReportExchange(context, replication);
     client = new ControlClient(context.rpc(), replication);
     retention =
         new RetentionReconciler(
@@ -267,31 +264,11 @@ public final class ControlService implements AutoCloseable {
               }
             });
 
-    rpc.registerReceiver(
-        ControlMethods.REPORT_LOAD,
+    reports.registerReceivers(
+        this::acceptAdmissionReport,
         report -> {
-          acceptAdmissionReport(report.admission());
-          for (int brokerId :
-              relay.recordDirectReport(report.brokerId(), IntervalTimer.getNowMs())) {
-            rpc.send(
-                brokerId,
-                ControlMethods.FORWARD_REPORT,
-                new ReportRelay.ForwardedReport(
-                    report.brokerId(), context.address().id(), report.admission()));
-          }
           status.recordPid(report.brokerId(), report.pid());
           getRunner().ifPresent(local -> local.acceptBrokerReport(report));
-        });
-    rpc.registerReceiver(
-        ControlMethods.REQUEST_RELAY,
-        request -> relay.acceptRequest(request, IntervalTimer.getNowMs()));
-    rpc.registerReceiver(
-        ControlMethods.FORWARD_REPORT,
-        forwarded -> {
-          if (relay.acceptForwardedReport(
-              forwarded.sourceId(), forwarded.senderId(), IntervalTimer.getNowMs())) {
-            acceptAdmissionReport(forwarded.report());
-          }
         });
     rpc.registerReceiver(
         ControlMethods.ANNOUNCE_ADMISSION,
@@ -320,22 +297,6 @@ public final class ControlService implements AutoCloseable {
   private void acceptAdmissionReport(AdmissionReport report) {
     admission.acceptPeerReport(report, IntervalTimer.getNowMs());
     scoring.addMessages(report.admittedCount());
-  }
-
-  private void requestMissingReports(long nowMs) {
-    int selfId = context.address().id();
-    List<Integer> missingIds =
-        relay.listMissingIds(
-            replication.getBrokers().stream()
-                .map(BrokerAddress::id)
-                .filter(id -> id != selfId)
-                .toList(),
-            nowMs);
-    if (!missingIds.isEmpty()) {
-      context
-          .rpc()
-          .broadcast(ControlMethods.REQUEST_RELAY, new ReportRelay.Request(selfId, missingIds));
-    }
   }
 
   private synchronized void acceptUpdate(ControllerUpdate update) {
@@ -379,41 +340,13 @@ public final class ControlService implements AutoCloseable {
     workerConnected =
         !scoring.hasRealWorkers()
             || !dispatch.workers().stream().allMatch(WorkerStatistics::needsReplacement);
-    LoadReport admissionOnly =
-        new LoadReport(
-            report.brokerId(),
-            report.pid(),
-            report.admission(),
-            report.producersDelayed(),
-            null,
-            null);
     // No dispatcher sees a simulated worker, so the controller would replace each as unresponsive.
-    LoadReport controlReport =
-        scoring.hasRealWorkers()
-            ? report
-            : new LoadReport(
-                report.brokerId(),
-                report.pid(),
-                report.admission(),
-                report.producersDelayed(),
-                report.digest(),
-                null);
-    List<Integer> replicaIds = replication.getReplicaIds(GroupId.CONTROL);
-    for (BrokerAddress broker : replication.getBrokers()) {
-      context
-          .rpc()
-          .send(
-              broker.id(),
-              ControlMethods.REPORT_LOAD,
-              replicaIds.contains(broker.id()) ? controlReport : admissionOnly);
-    }
+    reports.sendLoadReport(report, /* includesDispatch= */ scoring.hasRealWorkers());
     FunctionCalls calls = functionCalls;
     if (calls != null) {
-      FunctionReport functionReport = calls.takeReport();
-      replicaIds.forEach(
-          id -> context.rpc().send(id, ControlMethods.REPORT_FUNCTIONS, functionReport));
+      reports.sendFunctionReport(calls.takeReport());
     }
-    requestMissingReports(nowMs);
+    reports.requestMissingReports(nowMs);
     getRunner()
         .filter(ControllerRunner::isLeader)
         .ifPresent(leader -> tenants.recordConfiguredSection(leader.getState().settings()));

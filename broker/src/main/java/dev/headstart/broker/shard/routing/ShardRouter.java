@@ -1,8 +1,6 @@
 package dev.headstart.broker.shard.routing;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
@@ -13,13 +11,11 @@ import dev.headstart.broker.shard.CorrectionService;
 import dev.headstart.broker.shard.HistoryStore;
 import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.KeySummary;
-import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.PartResult;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.PositionCheck;
-import dev.headstart.broker.shard.ProducerEvictedException;
 import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.Registration;
@@ -31,7 +27,6 @@ import dev.headstart.broker.shard.ShardPosition;
 import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.ShardStatistics;
-import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.SmallBlock;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.TimeLookup;
@@ -52,7 +47,6 @@ import dev.headstart.core.task.PauseDetector;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,8 +54,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -71,16 +63,16 @@ import java.util.stream.IntStream;
 public final class ShardRouter implements ShardService, AutoCloseable {
 
   private final ResourceStack resources = new ResourceStack();
-  private final ReservedKeyCache reservedKeys = new ReservedKeyCache(System::nanoTime);
   private final int shardCount;
   private final ClusterClock clock;
-  private final PauseDetector pauses;
   private final SeriesRouter series;
   private final LocalReplicas replicas;
   private final Supplier<Tenants> tenants;
   private final ShardClient leaders;
   private final ShardReports reports;
   private final ReadRouter reads;
+  private final KeyLimitChecker keyLimits;
+  private final BlockSender sender;
   private final LaneService lanes;
   private final ChunkScorer chunkScorer;
   private final IntSupplier clusterVersion;
@@ -93,7 +85,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     clusterVersion = context::getClusterVersion;
     shardCount = config.cluster().shards();
     clock = resources.add(ClusterClock.start(context.rpc(), System::currentTimeMillis));
-    pauses = new PauseDetector(config.storage());
+    PauseDetector pauses = new PauseDetector(config.storage());
     ScheduledExecutorService ticker =
         Executors.newSingleThreadScheduledExecutor(
             new DefaultThreadFactory("pause-detector", true));
@@ -118,11 +110,13 @@ public final class ShardRouter implements ShardService, AutoCloseable {
                 clock,
                 reports));
 
-    combiners = resources.add(new BlockCombiners(shardCount, this::callAppend));
+    sender = new BlockSender(lanes, leaders, clock, pauses);
+    combiners = resources.add(new BlockCombiners(shardCount, sender::callAppend));
     resources.add(leaders);
     series = new SeriesRouter(leaders, clock, shardCount);
     resources.add(TagValueReconciler.start(replicas, series, shardCount));
     this.reports = reports;
+    keyLimits = new KeyLimitChecker(replicas, leaders, tenants);
     reads = new ReadRouter(replicas, leaders, reports);
   }
 
@@ -207,71 +201,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   @Override
   public CompletableFuture<Optional<StateLimit>> checkLimits(
       KeySource source, List<ShardBlock> blocks) {
-    Map<Integer, LeaderOperation.KeyRequest> requestsByShard = new HashMap<>();
-    // Keys are cached only if every shard accepts the batch, because a refusal cancels them.
-    CompletableFuture<Optional<StateLimit>> result = new CompletableFuture<>();
-    for (ShardBlock block : blocks) {
-      var unused =
-          reservedKeys.checkKeys(
-              block,
-              key -> hasKeyLocally(block.shard(), key),
-              keys -> {
-                requestsByShard.put(
-                    block.shard(),
-                    new LeaderOperation.KeyRequest(
-                        source.withTenants(tenants.get()),
-                        ThreadLocalRandom.current().nextLong(),
-                        keys));
-                return result;
-              });
-    }
-    return reserveKeys(requestsByShard)
-        .thenApply(
-            limit -> {
-              result.complete(limit);
-              return limit;
-            });
-  }
-
-  private boolean hasKeyLocally(int shard, MessageKey key) {
-    return replicas
-        .findReplica(shard)
-        .filter(replica -> replica.getState().getKeys().hasKey(key))
-        .isPresent();
-  }
-
-  /** Reserves the keys on every shard, or on none. */
-  private CompletableFuture<Optional<StateLimit>> reserveKeys(
-      Map<Integer, LeaderOperation.KeyRequest> requestsByShard) {
-    Map<Integer, CompletableFuture<Optional<StateLimit>>> callsByShard = new HashMap<>();
-    requestsByShard.forEach(
-        (shard, request) ->
-            callsByShard.put(shard, leaders.call(LeaderOperation.RESERVE_KEYS, shard, request)));
-    return CompletableFuture.allOf(callsByShard.values().toArray(CompletableFuture<?>[]::new))
-        .thenCompose(
-            unused -> {
-              Optional<StateLimit> limit =
-                  callsByShard.values().stream().flatMap(call -> call.join().stream()).findFirst();
-              if (limit.isEmpty()) {
-                return completedFuture(limit);
-              }
-              // A reservation whose cancellation fails expires.
-              return CompletableFuture.allOf(
-                      requestsByShard.entrySet().stream()
-                          .filter(
-                              request ->
-                                  requireNonNull(callsByShard.get(request.getKey()))
-                                      .join()
-                                      .isEmpty())
-                          .map(
-                              accepted ->
-                                  leaders.call(
-                                      LeaderOperation.CANCEL_RESERVATIONS,
-                                      accepted.getKey(),
-                                      accepted.getValue()))
-                          .toArray(CompletableFuture<?>[]::new))
-                  .handle((cancelled, failure) -> limit);
-            });
+    return keyLimits.checkLimits(source, blocks);
   }
 
   @Override
@@ -306,7 +236,8 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   @Override
   public CompletableFuture<Registration> registerAndAppend(
       BatchAttempt attempt, ShardBlock homeBlock) {
-    return callAppend(homeBlock, new ShardCommand.RegisterAndAppend(attempt, homeBlock.chunks()))
+    return sender
+        .callAppend(homeBlock, new ShardCommand.RegisterAndAppend(attempt, homeBlock.chunks()))
         .thenCompose(
             result ->
                 result.outcome() == Registration.Outcome.INCOMPLETE
@@ -316,8 +247,9 @@ public final class ShardRouter implements ShardService, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> append(BatchId batch, Receipt receipt, ShardBlock block) {
-    return submitAppend(batch, block, new ShardCommand.Append(batch, block.chunks(), receipt))
-        .thenCompose(result -> appendRemainder(batch, receipt, block, result.savedCount()));
+    return sender
+        .submitAppend(batch, block, new ShardCommand.Append(batch, block.chunks(), receipt))
+        .thenCompose(result -> sender.appendRemainder(batch, receipt, block, result.savedCount()));
   }
 
   @Override
@@ -347,74 +279,15 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   public CompletableFuture<Void> appendAgain(BatchId batch, Receipt receipt, ShardBlock block) {
     return lanes.getWriter().hasActiveLane() || RequestIds.isRequest(batch.producer())
         ? appendPart(batch, receipt, block, 0, 0)
-            .thenCompose(result -> appendRemainder(batch, receipt, block, result.savedCount()))
+            .thenCompose(
+                result -> sender.appendRemainder(batch, receipt, block, result.savedCount()))
         : append(batch, receipt, block);
   }
 
   @Override
   public CompletableFuture<PartResult> appendPart(
       BatchId batch, Receipt receipt, ShardBlock block, int firstIndex, int endIndex) {
-    return submitAppend(
-        batch,
-        block,
-        new ShardCommand.AppendPart(
-            firstIndex,
-            block.getMessageCount(),
-            batch,
-            block.sliceChunks(firstIndex, endIndex),
-            receipt));
-  }
-
-  /** Completes a block of which another attempt has saved a part. */
-  private CompletableFuture<Void> appendRemainder(
-      BatchId batch, Receipt receipt, ShardBlock block, int savedCount) {
-    return savedCount == block.getMessageCount()
-        ? CompletableFuture.completedFuture(null)
-        : appendPart(batch, receipt, block, savedCount, block.getMessageCount())
-            .thenCompose(result -> appendRemainder(batch, receipt, block, result.savedCount()));
-  }
-
-  private CompletableFuture<Registration> callAppend(
-      ShardBlock block, ShardCommand.ChunkCarrier command) {
-    return lanes
-        .getWriter()
-        .appendChunks(block.shard(), command, stored -> sendAppend(block, stored));
-  }
-
-  private CompletableFuture<Registration> sendAppend(ShardBlock block, ShardCommand command) {
-    if (pauses.hasPausedSince(TimeUnit.NANOSECONDS.toMillis(block.attemptNs()))) {
-      return failedFuture(
-          new ShardUnavailableException("this broker was paused while it saved the batch"));
-    }
-    long arrivalTimeMs =
-        clock.getTimeMs() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - block.arrivalNs());
-    return leaders.call(
-        LeaderOperation.APPEND,
-        block.shard(),
-        new LeaderOperation.AppendRequest(arrivalTimeMs, command));
-  }
-
-  private CompletableFuture<PartResult> submitAppend(
-      BatchId batch, ShardBlock block, ShardCommand.ChunkCarrier command) {
-    return callAppend(block, command)
-        .thenApply(
-            result -> {
-              if (result.outcome() == Registration.Outcome.CONFLICT) {
-                // The shard cannot tell whether it saved this batch before the later one.
-                throw new ShardUnavailableException(
-                    "sequence %d was superseded on shard %d by a batch with sequence %d"
-                        .formatted(batch.sequence(), block.shard(), result.latestSequence()));
-              }
-              if (result.outcome() == Registration.Outcome.EVICTED) {
-                throw new ProducerEvictedException(
-                    "shard %d has evicted producers that were registered after this batch"
-                        .formatted(block.shard()));
-              }
-              return new PartResult(
-                  result.isAccepted() ? block.getMessageCount() : result.savedCount(),
-                  result.outcome() == Registration.Outcome.RETRY
-                      || result.outcome() == Registration.Outcome.PART_SKIPPED);
-            });
+    return sender.appendPart(batch, receipt, block, firstIndex, endIndex);
   }
 
   @Override
