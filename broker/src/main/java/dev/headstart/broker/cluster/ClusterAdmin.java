@@ -110,11 +110,6 @@ public final class ClusterAdmin {
     }
   }
 
-  /** Recovers without the brokers that are unreachable now, and leaves no group empty. */
-  public CompletableFuture<RecoveryResult> recoverGroups() {
-    return recoverGroups(null, Set.of());
-  }
-
   /**
    * Restarts every group that waits for lost replicas, from its most recent surviving log. It fails
    * rather than give up anything outside the {@link RecoveryScope}.

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -267,7 +268,7 @@ class RejoinTest extends ClusterTestBase {
     cluster.waitUntil(
         "broker 2 misses the others",
         () -> !cluster.getBroker(2).isReachable(0) && !cluster.getBroker(2).isReachable(1));
-    assertThatThrownBy(() -> cluster.getBroker(2).getAdmin().recoverGroups().join())
+    assertThatThrownBy(() -> cluster.getBroker(2).getAdmin().recoverGroups(null, Set.of()).join())
         .hasMessageContaining("only [2] run");
     for (int id = 0; id < 2; id++) {
       FileTrees.deleteRecursively(cluster.getDataDirectory(id));
@@ -412,7 +413,7 @@ class RejoinTest extends ClusterTestBase {
     cluster.waitUntil(
         "broker 2 has saved the recovery",
         () ->
-            !TestCluster.isSuccessful(cluster.getBroker(2).getAdmin().recoverGroups())
+            !TestCluster.isSuccessful(cluster.getBroker(2).getAdmin().recoverGroups(null, Set.of()))
                 && !readSavedTopology(2).getPlacement(SHARD).recoveries().isEmpty());
     assertThat(cluster.getShard(1).getGroup().getTerm()).isGreaterThan(Recovery.TERM_MARGIN);
     cluster.close();
@@ -597,7 +598,7 @@ class RejoinTest extends ClusterTestBase {
             cluster
                 .getBroker(brokerId)
                 .getAdmin()
-                .recoverGroups()
+                .recoverGroups(null, Set.of())
                 .handle((result, failure) -> failure == null && groups.addAll(result.groups()))
                 .join());
     return groups;

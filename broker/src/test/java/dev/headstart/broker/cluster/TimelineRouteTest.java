@@ -21,8 +21,10 @@ class TimelineRouteTest {
             Stream.of(
                     TOPOLOGY,
                     createTopology("second"),
-                    TOPOLOGY.withRecovery(SHARD, new Recovery(1, 5, EntryPosition.NONE)),
-                    TOPOLOGY.withRecovery(SHARD, new Recovery(2, 5, EntryPosition.NONE)))
+                    TOPOLOGY.withRecovery(
+                        SHARD, new Recovery(1, 5, EntryPosition.NONE, Recovery.Origin.OPERATOR)),
+                    TOPOLOGY.withRecovery(
+                        SHARD, new Recovery(2, 5, EntryPosition.NONE, Recovery.Origin.OPERATOR)))
                 .map(TimelineRoute::computeId))
         .doesNotHaveDuplicates();
   }
@@ -31,7 +33,9 @@ class TimelineRouteTest {
   void ignoresARecoveryOfTheControlGroup() {
     assertThat(
             computeId(
-                TOPOLOGY.withRecovery(GroupId.CONTROL, new Recovery(1, 5, EntryPosition.NONE))))
+                TOPOLOGY.withRecovery(
+                    GroupId.CONTROL,
+                    new Recovery(1, 5, EntryPosition.NONE, Recovery.Origin.OPERATOR))))
         .isEqualTo(computeId(TOPOLOGY));
   }
 
@@ -41,7 +45,7 @@ class TimelineRouteTest {
         TOPOLOGY
             .withRecovery(
                 SHARD, new Recovery(1, 5, EntryPosition.NONE, Recovery.Origin.EARLIER_RELEASE))
-            .withRecovery(SHARD, new Recovery(2, 9, EntryPosition.NONE));
+            .withRecovery(SHARD, new Recovery(2, 9, EntryPosition.NONE, Recovery.Origin.OPERATOR));
 
     assertThat(Timelines.listLossIds(topology, 0)).containsExactly(2L);
   }

@@ -252,7 +252,9 @@ class ControlServiceTest {
     shards
         .getHistory()
         .addNotes(
-            List.of(new HistoryNote(afterMs - 5000, 7, List.of(), sample, List.of(), List.of())))
+            List.of(
+                new HistoryNote(
+                    afterMs - 5000, 7, List.of(), sample, List.of(), List.of(), /* run= */ null)))
         .join();
 
     assertThat(getJson("/v1/history?after_ms=" + afterMs).at("/samples/0/time_ms").asLong())
@@ -265,7 +267,13 @@ class ControlServiceTest {
       ClusterStatus.Event event = new ClusterStatus.Event(1, "m".repeat(1000), "goal", null);
       HistoryNote note =
           new HistoryNote(
-              1, brokerId, List.of(), null, Collections.nCopies(17_000, event), List.of());
+              1,
+              brokerId,
+              List.of(),
+              null,
+              Collections.nCopies(17_000, event),
+              List.of(),
+              /* run= */ null);
       shards.getHistory().addNotes(List.of(note)).join();
     }
 
@@ -614,7 +622,18 @@ class ControlServiceTest {
                 .map(
                     id ->
                         new ClusterLayout.BrokerView(
-                            id, "host", 1, machineIds.get(id), false, true, 0, true, null))
+                            id,
+                            "host",
+                            1,
+                            machineIds.get(id),
+                            false,
+                            true,
+                            0,
+                            true,
+                            null,
+                            List.of(),
+                            null,
+                            null))
                 .toList(),
             List.of(
                 new ClusterLayout.GroupView(
@@ -636,7 +655,8 @@ class ControlServiceTest {
     layout =
         new ClusterLayout(
             List.of(
-                new ClusterLayout.BrokerView(0, "host", 1, "machine", false, true, 0, true, null)),
+                new ClusterLayout.BrokerView(
+                    0, "host", 1, "machine", false, true, 0, true, null, List.of(), null, null)),
             List.of(
                 new ClusterLayout.GroupView(
                     "shard-1",

@@ -44,7 +44,11 @@ class HistoryRecorderTest implements HistoryStore {
     for (int index = 0; index <= 100; index++) {
       long timeMs = index == 0 ? TIME_MS - 3_600_000 : TIME_MS;
       RecordedEvent event =
-          new RecordedEvent(timeMs, new MatchEvent("m" + index, "goal", null, null));
+          new RecordedEvent(
+              timeMs,
+              new MatchEvent("m" + index, "goal", null, null),
+              /* stale= */ false,
+              /* retained= */ true);
       state = state.applyEntry(new ControlEntry.AddEvent(index, event), new LogPosition(1, index));
     }
     finishInterval(Optional.of(state));

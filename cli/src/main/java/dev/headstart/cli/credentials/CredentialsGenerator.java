@@ -88,12 +88,8 @@ public final class CredentialsGenerator {
    * name.
    *
    * @param matches those that a series token may read
+   * @param tenant the tenant to which the token is confined, or null
    */
-  public Path addToken(String role, String name, List<String> matches) throws IOException {
-    return addToken(role, name, null, matches);
-  }
-
-  /** Adds a token that is confined to {@code tenant}, unless that is null. */
   public Path addToken(String role, String name, @Nullable String tenant, List<String> matches)
       throws IOException {
     Credentials broker = getCredentials("broker");

@@ -60,7 +60,18 @@ class RecoverCommandTest {
             .mapToObj(
                 id ->
                     new ClusterLayout.BrokerView(
-                        id, "127.0.0.1", 1, null, false, id < reachableCount, 0, true, null))
+                        id,
+                        "127.0.0.1",
+                        1,
+                        null,
+                        false,
+                        id < reachableCount,
+                        0,
+                        true,
+                        null,
+                        List.of(),
+                        null,
+                        null))
             .toList(),
         List.of());
   }

@@ -39,30 +39,6 @@ public record ClusterLayout(List<BrokerView> brokers, List<GroupView> groups) {
       List<String> lostDataDirectories,
       @Nullable String zone,
       @Nullable Integer configuredReplicas) {
-    public BrokerView(
-        int id,
-        String host,
-        int port,
-        @Nullable String machineId,
-        boolean draining,
-        boolean reachable,
-        long stableMs,
-        boolean acceptsLeadership,
-        @Nullable String problem) {
-      this(
-          id,
-          host,
-          port,
-          machineId,
-          draining,
-          reachable,
-          stableMs,
-          acceptsLeadership,
-          problem,
-          List.of(),
-          null,
-          null);
-    }
 
     public BrokerView withStableMs(long newStableMs) {
       return new BrokerView(

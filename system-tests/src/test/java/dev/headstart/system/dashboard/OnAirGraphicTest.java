@@ -46,7 +46,7 @@ class OnAirGraphicTest {
         TestCluster cluster = TestCluster.start("on-air", config);
         HeadstartClient client = cluster.connectClient();
         BackgroundProducer unused = new BackgroundProducer(client)) {
-      Path tokenFile = generator.addToken("series", "studio", List.of("m1"));
+      Path tokenFile = generator.addToken("series", "studio", null, List.of("m1"));
       String token = generator.getCredentials("series-studio").readToken("series");
       browser
           .driver()

@@ -98,8 +98,8 @@ class TopicsTest {
     generator.generateCredentials(List.of("127.0.0.1"));
     generator.addToken("consume", "sky", "sky", List.of());
     generator.addToken("consume", "rival", "rival", List.of());
-    generator.addToken("series", "all", List.of("*"));
-    generator.addToken("metrics", "all", List.of());
+    generator.addToken("series", "all", null, List.of("*"));
+    generator.addToken("metrics", "all", null, List.of());
     Credentials broker = generator.getCredentials("broker");
     byte[] authority = Files.readAllBytes(broker.getAuthorityCertificate());
     http = HttpClient.newBuilder().sslContext(ClientConfig.createSslContext(authority)).build();

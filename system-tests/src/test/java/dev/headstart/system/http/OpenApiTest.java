@@ -43,9 +43,11 @@ class OpenApiTest {
     generator.generateCredentials(List.of("127.0.0.1"));
     credentials = generator.getCredentials("broker");
     Files.move(
-        generator.addToken("series", "test", List.of("m1")), credentials.getTokenFile("series"));
+        generator.addToken("series", "test", null, List.of("m1")),
+        credentials.getTokenFile("series"));
     Files.move(
-        generator.addToken("metrics", "test", List.of()), credentials.getTokenFile("metrics"));
+        generator.addToken("metrics", "test", null, List.of()),
+        credentials.getTokenFile("metrics"));
     client =
         HttpClient.newBuilder()
             .sslContext(

@@ -107,7 +107,7 @@ class ViewerCacheTest {
     generator.generateCredentials(List.of("127.0.0.1"));
     List<String> tokens = new ArrayList<>();
     for (String match : List.of("m1", "m2")) {
-      generator.addToken("series", match, List.of(match));
+      generator.addToken("series", match, null, List.of(match));
       tokens.add(generator.getCredentials("series-" + match).readToken("series"));
     }
     HeadstartConfig config =

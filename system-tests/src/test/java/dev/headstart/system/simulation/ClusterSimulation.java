@@ -125,7 +125,9 @@ final class ClusterSimulation {
             new RecordedEvent(
                 clock.getNowMs(),
                 new MatchEvent(
-                    "m1", MatchEventType.GOAL, goalsAreIdentical ? "p9" : "p" + log.getIndex()))));
+                    "m1", MatchEventType.GOAL, goalsAreIdentical ? "p9" : "p" + log.getIndex()),
+                /* stale= */ false,
+                /* retained= */ true)));
     clock.scheduleAction(20_000, () -> offeredRate = BURST_RATE);
     clock.scheduleAction(35_000, () -> offeredRate = BASELINE_RATE);
   }

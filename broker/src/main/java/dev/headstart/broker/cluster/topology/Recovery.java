@@ -35,10 +35,6 @@ public record Recovery(long id, long term, EntryPosition lastEntry, Origin origi
   /** 2026-01-01T00:00Z. */
   private static final long CLOCK_ORIGIN_MS = 1_767_225_600_000L;
 
-  public Recovery(long id, long term, EntryPosition lastEntry) {
-    this(id, term, lastEntry, Origin.OPERATOR);
-  }
-
   /** Returns the distinct {@code recoveries}, oldest first. */
   static List<Recovery> sortRecoveries(List<Recovery> recoveries) {
     return recoveries.stream()

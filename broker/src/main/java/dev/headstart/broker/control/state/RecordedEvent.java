@@ -23,8 +23,4 @@ public record RecordedEvent(long timeMs, MatchEvent event, boolean stale, boolea
   public ClusterStatus.Event toStatus() {
     return new ClusterStatus.Event(timeMs, event.match(), event.event(), event.player());
   }
-
-  public RecordedEvent(long timeMs, MatchEvent event) {
-    this(timeMs, event, false, true);
-  }
 }

@@ -96,7 +96,8 @@ class LanePlannerTest {
   @Test
   void keepsTheRecoveriesOfARetiredLane() {
     applyChanges(1);
-    Recovery recovery = new Recovery(7, Recovery.TERM_MARGIN, EntryPosition.NONE);
+    Recovery recovery =
+        new Recovery(7, Recovery.TERM_MARGIN, EntryPosition.NONE, Recovery.Origin.OPERATOR);
 
     Topology retired =
         cluster

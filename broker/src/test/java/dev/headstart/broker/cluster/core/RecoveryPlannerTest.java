@@ -56,7 +56,8 @@ class RecoveryPlannerTest {
         .containsExactly(
             new RecoveryStep(
                 SHARD,
-                new Recovery(RECOVERY_ID, 1_000_003, new EntryPosition(3, 50)),
+                new Recovery(
+                    RECOVERY_ID, 1_000_003, new EntryPosition(3, 50), Recovery.Origin.OPERATOR),
                 Map.of(0, 100L, 1, 101L),
                 List.of(2)));
   }
@@ -64,7 +65,8 @@ class RecoveryPlannerTest {
   @Test
   void emptyDisksTakePartAndTheTermExceedsAnEarlierRecovery() throws IOException {
     cluster.topology =
-        cluster.topology.withRecovery(SHARD, new Recovery(1, 1_000_001, EntryPosition.NONE));
+        cluster.topology.withRecovery(
+            SHARD, new Recovery(1, 1_000_001, EntryPosition.NONE, Recovery.Origin.OPERATOR));
     setWaitingLog(0, createLog(1, 5));
     setWaitingLog(1, EMPTY_LOG);
     setWaitingLog(2, EMPTY_LOG);
@@ -82,7 +84,7 @@ class RecoveryPlannerTest {
         .containsExactly(
             new RecoveryStep(
                 GroupId.CONTROL,
-                new Recovery(RECOVERY_ID, 1_000_700, EntryPosition.NONE),
+                new Recovery(RECOVERY_ID, 1_000_700, EntryPosition.NONE, Recovery.Origin.OPERATOR),
                 Map.of(0, 100L, 1, 101L, 2, 102L),
                 List.of()));
   }
@@ -150,7 +152,8 @@ class RecoveryPlannerTest {
 
   @Test
   void recoveryAbandonsExactlyTheLogsThatMayHaveOtherCommittedEntries() {
-    Recovery recovery = new Recovery(RECOVERY_ID, 1_000_004, new EntryPosition(3, 50));
+    Recovery recovery =
+        new Recovery(RECOVERY_ID, 1_000_004, new EntryPosition(3, 50), Recovery.Origin.OPERATOR);
     LogState laggingParticipant =
         new LogState(recovery.term(), new EntryPosition(2, 40), VOTER_IDS, true);
     LogState followerOfLostLeader = new LogState(4, new EntryPosition(2, 40), VOTER_IDS, true);

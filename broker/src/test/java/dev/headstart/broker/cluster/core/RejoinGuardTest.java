@@ -98,7 +98,8 @@ class RejoinGuardTest {
   /** Broker 1 took part with an empty disk, and broker 2 has returned and abandoned its log. */
   @Test
   void survivorThatRestartsCompletesAPendingRecovery() {
-    Recovery recovery = new Recovery(7, 1_000_004, MEMBER_LOG.lastEntry());
+    Recovery recovery =
+        new Recovery(7, 1_000_004, MEMBER_LOG.lastEntry(), Recovery.Origin.OPERATOR);
     LogState survivor = new LogState(recovery.term(), recovery.lastEntry(), MEMBER_IDS, true);
     Topology.Placement pending =
         new Topology.Placement(GroupId.CONTROL, MEMBER_IDS, PLACEMENT.version(), List.of(recovery));

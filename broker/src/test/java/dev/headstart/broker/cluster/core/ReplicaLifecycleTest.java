@@ -117,7 +117,8 @@ class ReplicaLifecycleTest {
   void abandonsALogWhoseTermRoseBeforeTheRecoveryWasKnown() {
     cluster.setReplica(0, GROUP, createLog(TERM, JOINT_IDS), true, null);
     EntryPosition lastEntry = new EntryPosition(TERM, 95);
-    Recovery recovery = new Recovery(1, 1_000_006, new EntryPosition(6, 90));
+    Recovery recovery =
+        new Recovery(1, 1_000_006, new EntryPosition(6, 90), Recovery.Origin.OPERATOR);
     reportOwnLog(new LogState(7, lastEntry, JOINT_IDS, true));
     reportOwnLog(new LogState(recovery.term(), lastEntry, JOINT_IDS, true));
     cluster.topology = cluster.topology.withRecovery(GROUP, recovery);

@@ -75,16 +75,20 @@ class TopologyTest {
 
   @Test
   void refusesASecondRecoveryFromTheSameBackup() {
-    Topology first = recoverAndContinue(new Recovery(1, 1_000_003, EntryPosition.NONE));
-    Topology second = recoverAndContinue(new Recovery(2, 1_000_003, EntryPosition.NONE));
+    Topology first =
+        recoverAndContinue(
+            new Recovery(1, 1_000_003, EntryPosition.NONE, Recovery.Origin.OPERATOR));
+    Topology second =
+        recoverAndContinue(
+            new Recovery(2, 1_000_003, EntryPosition.NONE, Recovery.Origin.OPERATOR));
     assertThatThrownBy(() -> first.checkCompatible(second))
         .hasMessageContaining("different recoveries of control");
   }
 
   @Test
   void acceptsAnEarlierRecoveryThatNeverTookEffect() {
-    Recovery interrupted = new Recovery(1, 1_000_003, EntryPosition.NONE);
-    Recovery repeated = new Recovery(2, 2_000_003, EntryPosition.NONE);
+    Recovery interrupted = new Recovery(1, 1_000_003, EntryPosition.NONE, Recovery.Origin.OPERATOR);
+    Recovery repeated = new Recovery(2, 2_000_003, EntryPosition.NONE, Recovery.Origin.OPERATOR);
     Topology crashed = createInitial().withRecovery(GroupId.CONTROL, interrupted);
     Topology running = recoverAndContinue(repeated);
 
@@ -177,7 +181,8 @@ class TopologyTest {
                   new Recovery(
                       random.nextInt(2),
                       random.nextInt(3),
-                      new EntryPosition(1, random.nextInt(2))));
+                      new EntryPosition(1, random.nextInt(2)),
+                      Recovery.Origin.OPERATOR));
     }
     return topology;
   }

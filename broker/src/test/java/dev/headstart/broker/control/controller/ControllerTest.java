@@ -36,7 +36,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ControllerTest {
   private static final ControlEntry GOAL =
       new ControlEntry.AddEvent(
-          1, new RecordedEvent(0, new MatchEvent("m1", MatchEventType.GOAL, "p9")));
+          1,
+          new RecordedEvent(
+              0,
+              new MatchEvent("m1", MatchEventType.GOAL, "p9"),
+              /* stale= */ false,
+              /* retained= */ true));
 
   private ControllerHarness harness = new ControllerHarness(ControllerHarness.CONFIG);
 
@@ -658,7 +663,12 @@ class ControllerTest {
 
     harness.commitEntry(
         new ControlEntry.AddEvent(
-            1, new RecordedEvent(0, new MatchEvent("m1", "heartbeat", null, null))));
+            1,
+            new RecordedEvent(
+                0,
+                new MatchEvent("m1", "heartbeat", null, null),
+                /* stale= */ false,
+                /* retained= */ true)));
     harness.advanceTime(10_000);
 
     assertThat(harness.state.fleet().coldStarts()).isEqualTo(coldStarts);

@@ -77,7 +77,11 @@ class EventFailoverTest {
   @Test
   void ignoredEventsDisplaceNoIdOfACancellation() {
     RecordedEvent cancellation =
-        new RecordedEvent(harness.nowMs, new MatchEvent("m1", "goal_disallowed", null, "c1"));
+        new RecordedEvent(
+            harness.nowMs,
+            new MatchEvent("m1", "goal_disallowed", null, "c1"),
+            /* stale= */ false,
+            /* retained= */ true);
     harness.commitEntry(new ControlEntry.AddEvent(-1, cancellation));
     commitIgnoredEvents();
     long eventCount = harness.state.events().totalCount();
@@ -107,7 +111,11 @@ class EventFailoverTest {
     harness.commitEntry(
         new ControlEntry.AddEvent(
             harness.state.events().totalCount(),
-            new RecordedEvent(harness.nowMs, new MatchEvent(match, event, null, null))));
+            new RecordedEvent(
+                harness.nowMs,
+                new MatchEvent(match, event, null, null),
+                /* stale= */ false,
+                /* retained= */ true)));
     harness.advanceTime(1000);
   }
 }

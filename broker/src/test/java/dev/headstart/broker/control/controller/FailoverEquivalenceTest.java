@@ -133,6 +133,10 @@ class FailoverEquivalenceTest {
     harness.commitEntry(
         new ControlEntry.AddEvent(
             index,
-            new RecordedEvent(harness.nowMs, new MatchEvent("m1", name, player, "e" + index))));
+            new RecordedEvent(
+                harness.nowMs,
+                new MatchEvent("m1", name, player, "e" + index),
+                /* stale= */ false,
+                /* retained= */ true)));
   }
 }

@@ -25,7 +25,13 @@ class ControlCodecTest {
   void readsBackAnyNameAsAKeyAndAsAValue(@ForAll("generateNames") String name) {
     ControllerCheckpoint checkpoint = createCheckpoint(List.of(name));
     ControlEntry event =
-        new ControlEntry.AddEvent(1, new RecordedEvent(5, new MatchEvent(name, name, name, name)));
+        new ControlEntry.AddEvent(
+            1,
+            new RecordedEvent(
+                5,
+                new MatchEvent(name, name, name, name),
+                /* stale= */ false,
+                /* retained= */ true));
 
     assertThat(
             ControlCodec.decodeValue(

@@ -113,7 +113,12 @@ class ControlStateTest {
         createVersioned(
             1,
             new ControlEntry.AddEvent(
-                -1, new RecordedEvent(5, new MatchEvent("m2", MatchEventType.GOAL, null))));
+                -1,
+                new RecordedEvent(
+                    5,
+                    new MatchEvent("m2", MatchEventType.GOAL, null),
+                    /* stale= */ false,
+                    /* retained= */ true)));
     List<ControlEntry> entries = new ArrayList<>(List.of(event));
     IntStream.range(0, laterEventCount).forEach(id -> entries.add(createEvent(id)));
     entries.add(event);
@@ -126,7 +131,9 @@ class ControlStateTest {
     MatchEvent goal = new MatchEvent("m1", "goal", null, "1");
     List<ControlEntry> entries = new ArrayList<>();
     for (long timeMs : new long[] {0, 3_600_000, 86_400_000}) {
-      entries.add(new ControlEntry.AddEvent(timeMs, new RecordedEvent(timeMs, goal)));
+      entries.add(
+          new ControlEntry.AddEvent(
+              timeMs, new RecordedEvent(timeMs, goal, /* stale= */ false, /* retained= */ true)));
     }
 
     assertThat(applyEntries(entries).events().items())
@@ -242,6 +249,11 @@ class ControlStateTest {
 
   private static ControlEntry createEvent(int requestId) {
     return new ControlEntry.AddEvent(
-        requestId, new RecordedEvent(5, new MatchEvent("m1", MatchEventType.GOAL, null)));
+        requestId,
+        new RecordedEvent(
+            5,
+            new MatchEvent("m1", MatchEventType.GOAL, null),
+            /* stale= */ false,
+            /* retained= */ true));
   }
 }
