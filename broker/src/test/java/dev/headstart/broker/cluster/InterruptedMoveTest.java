@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Tag;
@@ -69,7 +70,9 @@ class InterruptedMoveTest extends ClusterTestBase {
       cluster.startBroker(id);
     }
     cluster.awaitProblem(0, "waiting for the replicas on brokers [3]");
-    awaitRefusal(ClusterAdmin::recoverGroups, "shard-0 has replicas on brokers [0, 1, 2, 3]");
+    awaitRefusal(
+        admin -> admin.recoverGroups(null, Set.of()),
+        "shard-0 has replicas on brokers [0, 1, 2, 3]");
 
     cluster.startBroker(3);
     assertMoveCompletes();

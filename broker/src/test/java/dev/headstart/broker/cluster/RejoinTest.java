@@ -522,7 +522,8 @@ class RejoinTest extends ClusterTestBase {
     }
     assertThat(listRecoveries()).isEmpty();
 
-    cluster.retryCommand(cluster.getBroker(2).getAdmin()::recoverGroups);
+    ClusterAdmin admin = cluster.getBroker(2).getAdmin();
+    cluster.retryCommand(() -> admin.recoverGroups(null, Set.of()));
     cluster.keepAcknowledged(1);
     cluster.assertConsistent(0, 1, 2);
     assertThat(listRecoveries())
