@@ -1676,7 +1676,7 @@ components:
         lanes_to_add: {type: integer}
         lanes_to_seal: {type: integer}
         unsettled_groups: {type: integer, description: "The groups without a leader, or with a reachable replica that is behind."}
-        remaining_ms: {type: integer, description: "An estimate, which excludes the wait for a burst."}
+        remaining_ms: {type: integer, description: "An estimate, which excludes the wait for a burst and for the unsettled groups."}
         waits_for_burst: {type: boolean, description: Whether an expected burst may delay the next step.}
     Recovery:
       type: object

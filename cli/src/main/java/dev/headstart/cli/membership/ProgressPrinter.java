@@ -49,10 +49,17 @@ final class ProgressPrinter {
         progress.replicaMoves(),
         "replica moves: %d (" + progress.bytesToCopy() / 1_000_000 + " MB)");
     addPart(parts, progress.leaderMoves(), "leader moves: %d");
-    addPart(parts, progress.unsettledGroups(), "groups that elect or catch up: %d");
+    addPart(
+        parts, progress.unsettledGroups(), "groups without a leader or with a replica behind: %d");
+    // Such a group may be waiting for a broker that never returns.
+    boolean isOpenEnded = progress.unsettledGroups() > 0;
+    if (isOpenEnded && remainingMs == 0) {
+      return "The time left is unknown; " + String.join(", ", parts);
+    }
     long seconds = Math.max(1, Math.round(remainingMs / 1000.0));
-    return "About %s left%s; %s"
+    return "%s %s left%s; %s"
         .formatted(
+            isOpenEnded ? "At least" : "About",
             seconds < 120 ? seconds + " s" : Math.round(seconds / 60.0) + " min",
             progress.waitsForBurst() ? ", plus any wait for a burst" : "",
             String.join(", ", parts));

@@ -20,6 +20,15 @@ class ProgressPrinterTest {
         .isEqualTo("About 5 min left, plus any wait for a burst; replica moves: 2 (9000 MB)");
   }
 
+  @Test
+  void estimatesNoTimeForGroupsThatMayWaitForALostBroker() {
+    assertThat(ProgressPrinter.describeProgress(new MoveProgress(0, 0, 0, 0, 0, 2, 0, false), 0))
+        .isEqualTo("The time left is unknown; groups without a leader or with a replica behind: 2");
+    assertThat(
+            ProgressPrinter.describeProgress(new MoveProgress(0, 0, 3, 0, 0, 2, 4000, false), 4000))
+        .startsWith("At least 4 s left; leader moves: 3, groups without");
+  }
+
   private static MoveProgress createProgress(long remainingMs, boolean waitsForBurst) {
     return new MoveProgress(2, 100_000 * remainingMs, 0, 0, 0, 0, remainingMs, waitsForBurst);
   }

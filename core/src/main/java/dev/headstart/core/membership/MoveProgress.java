@@ -6,7 +6,7 @@ package dev.headstart.core.membership;
  * @param replicaMoves the changes of voters, including those in progress
  * @param bytesToCopy what those have yet to copy
  * @param unsettledGroups the groups without a leader, or with a reachable replica that is behind
- * @param remainingMs an estimate, which excludes the wait for a burst
+ * @param remainingMs an estimate, which excludes the wait for a burst and for the unsettled groups
  * @param waitsForBurst whether an expected burst may delay the next step
  */
 public record MoveProgress(
