@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A (match, player) key in the encoding that it has in a message.
  *
  * <p>To look up a key for each message without allocating, {@link #pointAt} one probe instance at
- * the message, and store only a {@link #toByteArray}. Keys are comparable, so hash tables stay
- * logarithmic under chosen collisions.
+ * the message, and store only a key that {@link #wrap}s a copy of its bytes. Keys are comparable,
+ * so hash tables stay logarithmic under chosen collisions.
  */
 public final class MessageKey implements Comparable<MessageKey> {
   /** The id, text and time of a message, all absent, encode as this many zero bytes. */
