@@ -20,6 +20,7 @@ final class Batch {
   private final int[] offeredByMatch = new int[BatchContent.MATCH_COUNT];
   private final int[] onTimeByMatch = new int[BatchContent.MATCH_COUNT];
   private volatile long acknowledgedMs = Long.MAX_VALUE;
+  private volatile String producer = "";
   private long firstDeliveryMs = Long.MAX_VALUE;
   private long maxLatencyMs;
   private int failureCount;
@@ -35,6 +36,26 @@ final class Batch {
 
   BatchContent getContent() {
     return content;
+  }
+
+  String getProducer() {
+    return producer;
+  }
+
+  void setProducer(String producer) {
+    this.producer = producer;
+  }
+
+  synchronized int getAttemptCount() {
+    return attempts.size();
+  }
+
+  /** Returns this batch without deliveries, and with the attempts that ended before the time. */
+  synchronized Batch copyUntil(long timeMs) {
+    Batch copy = new Batch(content, scheduledMs, createdMs);
+    copy.setProducer(producer);
+    attempts.stream().filter(attempt -> attempt.endMs() < timeMs).forEach(copy::addAttempt);
+    return copy;
   }
 
   /** Returns a time just before the first attempt. */
@@ -65,6 +86,21 @@ final class Batch {
     }
   }
 
+  /** Records that the last attempt's 409 proves the whole batch saved. */
+  synchronized void replaceConflictWithAcknowledgement() {
+    History.Attempt last = attempts.remove(attempts.size() - 1);
+    addAttempt(
+        new History.Attempt(
+            last.body(),
+            last.broker(),
+            last.startMs(),
+            last.endMs(),
+            200,
+            content.messageCount(),
+            last.reason(),
+            false));
+  }
+
   /** Returns false if message {@code index} was delivered before. An unscored message is late. */
   synchronized boolean addDelivery(int index, boolean scored, long nowMs) {
     if (deliveredIndexes.get(index)) {
@@ -86,6 +122,7 @@ final class Batch {
   synchronized History.BatchOutcome getOutcome() {
     return new History.BatchOutcome(
         content.sequence(),
+        content.format(),
         scheduledMs,
         List.copyOf(attempts),
         content.messageCount(),

@@ -1,5 +1,6 @@
 package dev.headstart.system.fault;
 
+import dev.headstart.system.worker.FaultyScorerProvider;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
@@ -14,14 +15,18 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class BatchSchedule {
   private static final int BATCH_INTERVAL_MS = 15;
   private static final int MAX_MESSAGE_COUNT = 4000;
+  private static final int FAILING_TEXT_INTERVAL = 101;
+  private static final long FAILING_TEXT_MS = 3000;
   private static final long TEXT_WARNING_MS = 8000;
 
   private final RunClock clock;
+  private final RecorderOptions options;
   private final double baselineRate;
   private final Map<Integer, Batch> batchesBySequence = new ConcurrentHashMap<>();
   private final Queue<String> injectedTexts = new ConcurrentLinkedQueue<>();
   private volatile Ramp ramp;
   private volatile History.Warning textWarning = new History.Warning(0, "", "text");
+  private int lastSequence;
   private long scheduledUntilMs;
   private double dueCount;
 
@@ -32,9 +37,11 @@ final class BatchSchedule {
     }
   }
 
-  BatchSchedule(RunClock clock, double baselineRate) {
+  BatchSchedule(RunClock clock, RecorderOptions options) {
     this.clock = clock;
-    this.baselineRate = baselineRate;
+    this.options = options;
+    baselineRate = options.baselineRate();
+    scheduledUntilMs = clock.getNowMs();
     ramp = new Ramp(0, 0, baselineRate, baselineRate);
   }
 
@@ -65,13 +72,18 @@ final class BatchSchedule {
     int messageCount = (int) dueCount;
     dueCount -= messageCount;
     History.Warning warning = textWarning;
+    int sequence = lastSequence + 1;
+    if (options.features().contains(Feature.CORRECTIONS) && sequence % FAILING_TEXT_INTERVAL == 1) {
+      injectText(FaultyScorerProvider.createTransientText(FAILING_TEXT_MS));
+    }
     return addBatch(
         new BatchContent(
-            batchesBySequence.size() + 1,
+            sequence,
             messageCount,
             Math.max(0, 1 - baselineRate / ramp.getRate(scheduledMs)),
             scheduledMs < warning.timeMs() + TEXT_WARNING_MS ? warning.match() : "",
-            Objects.requireNonNullElse(injectedTexts.poll(), "")),
+            Objects.requireNonNullElse(injectedTexts.poll(), ""),
+            BatchFormat.selectFormat(sequence, options)),
         scheduledMs);
   }
 
@@ -81,8 +93,13 @@ final class BatchSchedule {
    */
   synchronized Batch createBarrierBatch() {
     return addBatch(
-        new BatchContent(batchesBySequence.size() + 1, BatchContent.KEY_COUNT, 0, "", ""),
-        clock.getNowMs());
+        new BatchContent(lastSequence + 1, BatchContent.KEY_COUNT, 0, "", ""), clock.getNowMs());
+  }
+
+  /** Registers a batch of an earlier recording. */
+  synchronized void addBatch(Batch batch) {
+    batchesBySequence.put(batch.getContent().sequence(), batch);
+    lastSequence = Math.max(lastSequence, batch.getContent().sequence());
   }
 
   /** Returns a live view. */
@@ -92,7 +109,7 @@ final class BatchSchedule {
 
   private Batch addBatch(BatchContent content, long scheduledMs) {
     Batch batch = new Batch(content, scheduledMs, clock.getNowMs());
-    batchesBySequence.put(content.sequence(), batch);
+    addBatch(batch);
     return batch;
   }
 }

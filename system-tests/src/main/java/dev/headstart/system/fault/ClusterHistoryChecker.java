@@ -55,7 +55,9 @@ final class ClusterHistoryChecker {
           "broker " + broker + " has " + noteCount + " notes, expected at least " + expectedCount);
     }
     Map<RecordTotals.Key, Long> excessCounts = new HashMap<>();
-    totals.sumIntervals(1000, false).forEach((key, sums) -> excessCounts.put(key, -sums.count()));
+    totals
+        .sumIntervals(1000, RecordTotals.BY_MATCH)
+        .forEach((key, sums) -> excessCounts.put(key, -sums.count()));
     for (long second = 0; second * 1000 < totals.getEndMs(); ) {
       JsonNode page = fetchPage(broker, "/v1/history/latencies?from_second=" + second);
       for (JsonNode row : page.path("rows")) {

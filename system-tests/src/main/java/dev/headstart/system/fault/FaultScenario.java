@@ -6,6 +6,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The recorder's lines of a scenario file. A line is {@code SECONDS NODE ACTION ARGUMENT...};
@@ -48,7 +51,22 @@ record FaultScenario(List<Step> steps) {
     return windows;
   }
 
-  void runSteps(LoadRecorder recorder, double peakRate) throws InterruptedException {
+  /** Returns the features that the action {@code enable} names. They apply to the whole run. */
+  Set<Feature> getFeatures() {
+    return steps.stream()
+        .filter(step -> step.action().equals("enable"))
+        .flatMap(step -> step.arguments().stream())
+        .map(name -> Feature.valueOf(name.toUpperCase(Locale.ROOT)))
+        .collect(Collectors.toSet());
+  }
+
+  /** {@code backupListener} receives each backup, possibly after this method has returned. */
+  void runSteps(
+      LoadRecorder recorder,
+      double peakRate,
+      Path outputDirectory,
+      Consumer<RecordedBackup> backupListener)
+      throws InterruptedException {
     for (Step step : steps) {
       recorder.getClock().sleepUntil(step.timeMs());
       List<String> arguments = step.arguments();
@@ -66,8 +84,28 @@ record FaultScenario(List<Step> steps) {
         case "pin_broker" -> recorder.getSender().pinBroker(Integer.parseInt(arguments.get(0)));
         case "unpin_broker" -> recorder.getSender().pinBroker(BrokerPool.NO_BROKER);
         case "check_times" -> recorder.checkTimes();
-        case "window", "end" -> {}
+        case "backup" ->
+            recorder.addRequiredTask(
+                () -> backupListener.accept(RecordedBackup.takeBackup(recorder, outputDirectory)));
+        case "permit_unsupported_keys" -> recorder.permitUnsupportedKeys();
+        case "finalize" ->
+            recorder.addRequiredTask(() -> finalizeUpgrade(recorder, outputDirectory));
+        case "enable", "window", "end" -> {}
         default -> throw new IllegalArgumentException("unknown action: " + step);
+      }
+    }
+  }
+
+  /** The command refuses while any node is down or old, so this repeats it until it succeeds. */
+  private static void finalizeUpgrade(LoadRecorder recorder, Path logDirectory)
+      throws InterruptedException {
+    while (true) {
+      try {
+        AdminCommand.runCommand(recorder.getOptions(), logDirectory, "upgrade", "finalize");
+        recorder.requireKeys();
+        return;
+      } catch (IOException e) {
+        Thread.sleep(1000);
       }
     }
   }

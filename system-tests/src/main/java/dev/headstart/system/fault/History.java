@@ -15,6 +15,7 @@ import java.util.zip.GZIPOutputStream;
  * What the clients of one run observed. Times are monotonic milliseconds from the start of the run.
  *
  * @param recordViolations found while reading, because the output is too large to store
+ * @param keysRequiredFromMs before this time, a request with an Idempotency-Key may get 501
  * @param comparedRecordCount reads of an offset that another consumer had already read
  */
 record History(
@@ -23,6 +24,7 @@ record History(
     List<StatusSample> samples,
     List<Warning> warnings,
     Map<Promise, Violations.Summary> recordViolations,
+    long keysRequiredFromMs,
     long comparedRecordCount) {
 
   /** What a request sent under a batch's sequence. */
@@ -31,7 +33,9 @@ record History(
     /** Cancels the batch. */
     EMPTY,
     /** A message that must never appear. */
-    CONFLICTING
+    CONFLICTING,
+    /** Messages of other tenants' matches, which must get 403. */
+    FOREIGN
   }
 
   /** One request. A {@code status} of 0 means that no answer arrived. */
@@ -48,6 +52,7 @@ record History(
   /** A batch, its requests, and how many of its messages the first consumer read. */
   record BatchOutcome(
       int sequence,
+      BatchFormat format,
       long scheduledMs,
       List<Attempt> attempts,
       int messageCount,
@@ -66,7 +71,15 @@ record History(
     }
 
     boolean wasRefused() {
-      return !attempts.isEmpty() && attempts.stream().allMatch(attempt -> attempt.status() == 429);
+      return !listStatuses().isEmpty() && listStatuses().stream().allMatch(status -> status == 429);
+    }
+
+    /** Returns the statuses of the attempts that sent the batch's messages. */
+    List<Integer> listStatuses() {
+      return attempts.stream()
+          .filter(attempt -> attempt.body() == Body.MESSAGES)
+          .map(Attempt::status)
+          .toList();
     }
   }
 

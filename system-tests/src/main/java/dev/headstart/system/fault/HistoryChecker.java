@@ -19,12 +19,14 @@ final class HistoryChecker {
       if (batch.wasAcknowledged() && batch.deliveredCount() < batch.messageCount()) {
         violations.addViolation(Promise.NO_LOSS, batch.toString());
       }
-      if ((batch.wasRefused() || batch.wasAccepted(History.Body.EMPTY))
+      if ((batch.wasRefused()
+              || batch.wasAccepted(History.Body.EMPTY)
+              || batch.listStatuses().equals(List.of(501)))
           && batch.deliveredCount() > 0) {
         violations.addViolation(
             Promise.NO_UNEXPECTED_RECORD, "refused or cancelled, but saved: " + batch);
       }
-      checkAttempts(batch, violations);
+      checkAttempts(batch, history.keysRequiredFromMs(), violations);
     }
     checkGaps(history, violations);
     Map<Long, Integer> controllersByEpoch = new HashMap<>();
@@ -64,18 +66,29 @@ final class HistoryChecker {
     }
   }
 
-  private static void checkAttempts(History.BatchOutcome batch, Violations violations) {
+  private static void checkAttempts(
+      History.BatchOutcome batch, long keysRequiredFromMs, Violations violations) {
     boolean acknowledged = false;
     for (History.Attempt attempt : batch.attempts()) {
+      if (attempt.body() == History.Body.FOREIGN && Set.of(200, 409).contains(attempt.status())) {
+        violations.addViolation(
+            Promise.TENANT_ISOLATION, "batch " + batch.sequence() + ": " + attempt);
+        continue;
+      }
       // The recorder sends only valid batches, so 400 and 413 are wrong answers.
       boolean documented =
           switch (attempt.status()) {
             case 0, 200, 408, 500 -> true;
+            case 403 -> attempt.body() == History.Body.FOREIGN;
             case 409 -> attempt.body() != History.Body.MESSAGES;
             case 429 ->
                 attempt.body() != History.Body.EMPTY
                     && attempt.hasRetryAfter()
                     && REFUSAL_REASONS.contains(attempt.reason());
+            case 501 ->
+                batch.format().route() == BatchFormat.Route.KEYED
+                    && attempt.startMs() < keysRequiredFromMs
+                    && !acknowledged;
             case 503 -> attempt.hasRetryAfter();
             default -> false;
           };

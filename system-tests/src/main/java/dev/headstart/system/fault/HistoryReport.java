@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Prints the verdict on a history: the violations, each window's figures, and each warning's delay.
@@ -31,6 +33,23 @@ final class HistoryReport {
             .sum(),
         history.comparedRecordCount(),
         violations.size());
+    System.out.println(
+        "Acknowledged batches by format: "
+            + history.batches().stream()
+                .filter(History.BatchOutcome::wasAcknowledged)
+                .collect(
+                    Collectors.groupingBy(
+                        batch ->
+                            batch.format().route()
+                                + (batch.format().binary() ? " binary" : " JSON"),
+                        TreeMap::new,
+                        Collectors.counting()))
+            + "; attempts by status: "
+            + history.batches().stream()
+                .flatMap(batch -> batch.attempts().stream())
+                .collect(
+                    Collectors.groupingBy(
+                        History.Attempt::status, TreeMap::new, Collectors.counting())));
     return passed && violations.isEmpty();
   }
 

@@ -1,7 +1,8 @@
 package dev.headstart.system.fault;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.headstart.core.Json;
-import java.net.URI;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a new cluster through its public HTTP interface, and records the {@link History}. The
@@ -21,12 +24,12 @@ import java.util.stream.IntStream;
 final class LoadRecorder implements AutoCloseable {
   private static final long SECOND_CONSUMER_LAG_MS = 10_000;
   private static final long ADMIN_TIMEOUT_MS = 120_000;
+  private static final int OLD_KEY_COUNT = 30;
   private static final long END_OFFSET_INTERVAL_MS = 100;
 
   /** Covers the decisions of a cluster that starts before its load. */
   private static final long TIME_TOLERANCE_MS = 600_000;
 
-  private final RunClock clock = new RunClock();
   private final long startTimeMs = System.currentTimeMillis();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final Violations violations = new Violations();
@@ -34,45 +37,86 @@ final class LoadRecorder implements AutoCloseable {
   private final List<Future<?>> producers = new ArrayList<>();
   private final List<History.Warning> warnings = new ArrayList<>();
   private final RecordTotals totals = new RecordTotals();
-  private final List<SeriesChecker> seriesCheckers =
-      List.of(
-          new SeriesChecker("m1", 1000, true, violations),
-          new SeriesChecker("m2", 1000, false, violations),
-          new SeriesChecker("m1", 5000, false, violations));
+  private final List<SeriesChecker> seriesCheckers = new ArrayList<>();
+  private final List<CorrectionChecker> correctionCheckers = new ArrayList<>();
+  private final List<TenantStreamChecker> tenantStreams = new ArrayList<>();
+  private final UsageChecker usage = new UsageChecker(violations);
 
+  private final RecorderOptions options;
+  private final boolean restored;
+  private final RunClock clock;
   private final ClusterHistoryChecker clusterHistory;
   private final BrokerPool brokers;
   private final BatchSchedule schedule;
   private final RecordingBatchSender sender;
   private final StatusSampler sampler;
   private volatile boolean producing = true;
+  private volatile long keysRequiredFromMs;
 
-  private interface Task {
-    void run() throws InterruptedException;
+  interface Task {
+    void run() throws IOException, InterruptedException;
   }
 
-  LoadRecorder(List<URI> urls, int shardCount, int producerCount, double baselineRate) {
-    brokers = new BrokerPool(urls, clock);
-    schedule = new BatchSchedule(clock, baselineRate);
-    sender = new RecordingBatchSender(brokers, clock);
-    sampler = new StatusSampler(brokers, clock);
+  /**
+   * @param backup if present, the cluster was restored from it. The only load is then the retries
+   *     of the batches that it may hold in part.
+   */
+  LoadRecorder(RecorderOptions options, @Nullable RecordedBackup backup) {
+    this.options = options;
+    restored = backup != null;
+    clock = backup == null ? new RunClock() : backup.source().clock;
+    brokers = new BrokerPool(options, clock);
+    schedule = new BatchSchedule(clock, options);
+    sender = new RecordingBatchSender(brokers, clock, options);
+    ZoneChecker zones = new ZoneChecker(violations);
+    sampler = new StatusSampler(brokers, clock, zones);
     clusterHistory = new ClusterHistoryChecker(brokers, violations);
-    IntStream.range(0, urls.size()).forEach(this::observeBroker);
+    List<Batch> restoredBatches = backup == null ? List.of() : backup.copyBatches();
+    restoredBatches.forEach(schedule::addBatch);
+    addSeriesCheckers();
+    IntStream.range(0, options.urls().size()).forEach(this::observeBroker);
     List<ShardConsumer> firstConsumers = new ArrayList<>();
-    for (int shard = 0; shard < shardCount; shard++) {
-      ShardOutput output =
-          new ShardOutput(shard, schedule.getBatchesBySequence(), totals, violations);
-      outputs.add(output);
-      ShardConsumer firstConsumer = createConsumer(output);
-      firstConsumers.add(firstConsumer);
-      startTask(firstConsumer::followOutput);
-      startTask(() -> createConsumer(output).compareOutputWithLag(SECOND_CONSUMER_LAG_MS));
+    for (int shard = 0; shard < options.shardCount(); shard++) {
+      firstConsumers.add(
+          observeShard(shard, backup == null ? null : backup.source().outputs.get(shard)));
     }
     startTask(() -> pollEndOffsets(firstConsumers));
-    for (int index = 0; index < producerCount; index++) {
-      String producer = "recorder-" + index;
-      producers.add(submitTask(() -> produceBatches(producer)));
+    startTask(() -> zones.pollLayouts(brokers));
+    if (options.features().contains(Feature.TENANTS)) {
+      startTask(() -> usage.pollUsage(brokers, totals, listReaders()));
     }
+    if (backup != null) {
+      keysRequiredFromMs = backup.source().keysRequiredFromMs;
+      producers.add(submitTask(() -> backup.completeBatches(restoredBatches, sender)));
+    } else {
+      for (int index = 0; index < options.producerCount(); index++) {
+        String producer = "recorder-" + index;
+        producers.add(submitTask(() -> produceBatches(producer)));
+      }
+    }
+  }
+
+  RecorderOptions getOptions() {
+    return options;
+  }
+
+  /** Permits 501 for idempotency keys, as in a cluster whose upgrade is not yet finalized. */
+  void permitUnsupportedKeys() {
+    keysRequiredFromMs = Long.MAX_VALUE;
+  }
+
+  /** Ends {@link #permitUnsupportedKeys}, for requests that start from now on. */
+  void requireKeys() {
+    keysRequiredFromMs = clock.getNowMs();
+  }
+
+  int getCorrectionCount() {
+    return correctionCheckers.stream().mapToInt(CorrectionChecker::getCorrectionCount).sum();
+  }
+
+  /** Runs {@code task} in the background. The recording does not finish before it. */
+  void addRequiredTask(Task task) {
+    producers.add(submitTask(task));
   }
 
   RunClock getClock() {
@@ -116,7 +160,7 @@ final class LoadRecorder implements AutoCloseable {
     long nowMs = System.currentTimeMillis();
     Map<String, Long> timesByItem = clusterHistory.getTimesByItem();
     totals
-        .sumIntervals(1000, false)
+        .sumIntervals(1000, RecordTotals.BY_MATCH)
         .keySet()
         .forEach(key -> timesByItem.put(key.toString(), key.startMs()));
     timesByItem.forEach(
@@ -139,28 +183,38 @@ final class LoadRecorder implements AutoCloseable {
    * Ends the load, waits for the output, and reads it again from every broker.
    *
    * @param rereadCount how many of each shard's last records are read again
-   * @param timeout for each of the four steps; exceeding it violates {@link Promise#PROGRESS}
+   * @param timeout for each step; exceeding it violates {@link Promise#PROGRESS}
    */
   History finishRecording(long rereadCount, Duration timeout) throws InterruptedException {
     long loadEndMs = clock.getNowMs();
     producing = false;
     awaitTasks("a final answer to every batch", producers, timeout);
+    awaitTasks("the repeats of old keys", List.of(submitTask(this::repeatOldKeys)), timeout);
     awaitTasks("the output of the barrier batch", List.of(submitTask(this::sendBarrier)), timeout);
+    List<Future<?>> streams = new ArrayList<>();
+    correctionCheckers.forEach(checker -> streams.add(submitTask(checker::awaitCorrections)));
+    tenantStreams.forEach(checker -> streams.add(submitTask(checker::awaitRecords)));
+    awaitTasks("the corrections and the tenants' streams", streams, timeout);
+    correctionCheckers.forEach(CorrectionChecker::checkCorrections);
     List<Future<?>> rereads = new ArrayList<>();
     for (int broker = 0; broker < brokers.getBrokerCount(); broker++) {
       rereads.addAll(rereadBroker(broker, rereadCount));
     }
     awaitTasks("the output, series and history from every broker", rereads, timeout);
+    usage.checkAccepted(totals);
     awaitTasks(
         "every acknowledged event in the history",
         List.of(submitTask(clusterHistory::awaitEvents)),
         timeout);
     return new History(
         schedule.getBatchesBySequence().values().stream().map(Batch::getOutcome).toList(),
-        outputs.stream().flatMap(output -> output.getGaps(loadEndMs).stream()).toList(),
+        restored
+            ? List.of()
+            : outputs.stream().flatMap(output -> output.getGaps(loadEndMs).stream()).toList(),
         sampler.getSamples(),
         List.copyOf(warnings),
         violations.getSummaries(),
+        keysRequiredFromMs,
         outputs.stream().mapToLong(ShardOutput::getComparedCount).sum());
   }
 
@@ -168,6 +222,64 @@ final class LoadRecorder implements AutoCloseable {
   public void close() {
     executor.shutdownNow();
     brokers.close();
+  }
+
+  private void addSeriesCheckers() {
+    seriesCheckers.add(new SeriesChecker("m1", 1000, RecordTotals.BY_PLAYER, violations));
+    seriesCheckers.add(new SeriesChecker("m2", 1000, RecordTotals.BY_MATCH, violations));
+    seriesCheckers.add(new SeriesChecker("m1", 5000, RecordTotals.BY_MATCH, violations));
+    if (options.features().contains(Feature.TAGS)) {
+      seriesCheckers.add(new SeriesChecker("m1", 1000, "tag:team", violations));
+      seriesCheckers.add(new SeriesChecker("m2", 2000, "tag:seat", violations));
+      seriesCheckers.add(new SeriesChecker("m3", 1000, "tag:lang", violations));
+    }
+  }
+
+  /** Starts the shard's consumers, and returns the first. */
+  private ShardConsumer observeShard(int shard, @Nullable ShardOutput original) {
+    List<Consumer<OutputRecord>> listeners = new ArrayList<>(List.of(totals::addRecord));
+    ShardOutput output =
+        new ShardOutput(
+            shard,
+            schedule.getBatchesBySequence(),
+            record -> listeners.forEach(listener -> listener.accept(record)),
+            original,
+            violations);
+    outputs.add(output);
+    if (options.features().contains(Feature.CORRECTIONS)) {
+      CorrectionChecker checker = new CorrectionChecker(shard, violations);
+      correctionCheckers.add(checker);
+      listeners.add(checker::addRecord);
+      startTask(() -> checker.followCorrections(brokers));
+    }
+    if (options.hasTenantTokens()) {
+      for (Tenant tenant : Tenant.CONFINED) {
+        TenantStreamChecker checker = new TenantStreamChecker(tenant, output, violations);
+        tenantStreams.add(checker);
+        listeners.add(checker::addRecord);
+        startTask(() -> checker.followStream(brokers));
+      }
+    }
+    ShardConsumer firstConsumer = createConsumer(output);
+    startTask(firstConsumer::followOutput);
+    startTask(() -> createConsumer(output).compareOutputWithLag(SECOND_CONSUMER_LAG_MS));
+    return firstConsumer;
+  }
+
+  private List<Tenant> listReaders() {
+    return options.hasTenantTokens() ? List.of(Tenant.values()) : List.of(Tenant.DEFAULT);
+  }
+
+  /** Repeats a sample of the keyed requests of the whole run, which must add nothing. */
+  private void repeatOldKeys() throws InterruptedException {
+    List<Batch> keyed =
+        schedule.getBatchesBySequence().values().stream()
+            .filter(batch -> batch.getContent().format().route() == BatchFormat.Route.KEYED)
+            .filter(batch -> batch.getOutcome().wasAcknowledged())
+            .toList();
+    for (int index = 0; index < keyed.size(); index += 1 + keyed.size() / OLD_KEY_COUNT) {
+      sender.repeatBatch(keyed.get(index));
+    }
   }
 
   private void observeBroker(int broker) {
@@ -189,6 +301,21 @@ final class LoadRecorder implements AutoCloseable {
               () -> series.checkRows(series.readRows(brokers, broker, endMs), totals, endMs)));
     }
     tasks.add(submitTask(() -> clusterHistory.checkBroker(broker, totals)));
+    for (CorrectionChecker checker : correctionCheckers) {
+      for (Tenant reader : listReaders()) {
+        tasks.add(submitTask(() -> checker.rereadCorrections(brokers, broker, reader)));
+      }
+    }
+    if (options.features().contains(Feature.TENANTS)) {
+      tasks.add(
+          submitTask(
+              () -> {
+                List<JsonNode> lines = usage.readTotals(brokers, broker, totals);
+                if (!restored) { // Nothing shows which refusals preceded the backup's instant.
+                  usage.checkRefused(lines, schedule.getBatchesBySequence().values());
+                }
+              }));
+    }
     return tasks;
   }
 
@@ -252,7 +379,7 @@ final class LoadRecorder implements AutoCloseable {
       task.run();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       violations.addViolation(Promise.PROGRESS, "a client thread failed: " + e);
     }
   }

@@ -4,8 +4,14 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 
-/** One line of GET /v1/scores. An absent {@code score} or {@code keyScore} is NaN. */
+/**
+ * One line of GET /v1/scores or /v1/corrections. An absent {@code score} or {@code keyScore} is
+ * NaN, and an absent string is "".
+ */
 record OutputRecord(
     int shard,
     long offset,
@@ -14,8 +20,11 @@ record OutputRecord(
     String player,
     String id,
     String text,
+    String language,
+    List<Map.Entry<String, String>> tags,
     double score,
     boolean hasError,
+    boolean retrying,
     boolean hasModel,
     long keySequence,
     double keyScore) {
@@ -33,6 +42,9 @@ record OutputRecord(
     String player = "";
     String id = "";
     String text = "";
+    String language = "";
+    List<Map.Entry<String, String>> tags = List.of();
+    boolean retrying = false;
     double score = Double.NaN;
     boolean hasError = false;
     boolean hasModel = false;
@@ -50,6 +62,9 @@ record OutputRecord(
           case "player" -> player = parser.getText();
           case "id" -> id = parser.getText();
           case "text" -> text = parser.getText();
+          case "lang" -> language = parser.getText();
+          case "tags" -> tags = parseTags(parser);
+          case "retrying" -> retrying = parser.getBooleanValue();
           case "score" -> score = parser.getDoubleValue();
           case "error" -> hasError = true;
           case "model" -> hasModel = true;
@@ -67,10 +82,22 @@ record OutputRecord(
         player,
         id,
         text,
+        language,
+        tags,
         score,
         hasError,
+        retrying,
         hasModel,
         keySequence,
         keyScore);
+  }
+
+  private static List<Map.Entry<String, String>> parseTags(JsonParser parser) throws IOException {
+    List<Map.Entry<String, String>> tags = new ArrayList<>();
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      parser.nextToken();
+      tags.add(Map.entry(name, parser.getText()));
+    }
+    return tags;
   }
 }

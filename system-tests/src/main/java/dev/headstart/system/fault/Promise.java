@@ -33,6 +33,17 @@ enum Promise {
   FINAL_SERIES,
   /** The cluster's history keeps every note that was read, and counts each record once. */
   DURABLE_HISTORY,
+  /** A text whose failure has ended gets exactly one correction, with its fields and its score. */
+  ONE_CORRECTION,
+  /** A tenant's token reads exactly that tenant's records and corrections, and writes no others. */
+  TENANT_ISOLATION,
+  /** Usage counts each record and refusal once, for its tenant, and adjacent ranges add up. */
+  EXACT_USAGE,
+  /**
+   * No zone holds a majority of a group, and the workers outside any zone cover the planned peak
+   * unless the readiness says otherwise.
+   */
+  ZONE_TOLERANCE,
   /** A refusal has a documented status, a documented reason and {@code Retry-After}. */
   EXPLICIT_REFUSAL,
   /** An epoch has one controller. */

@@ -1,10 +1,9 @@
 package dev.headstart.system.fault;
 
+import dev.headstart.system.fault.ScenarioLines.Fault;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 
 /**
  * A seeded scenario in which every broker, the network, the agents and the load fail independently,
@@ -35,16 +34,12 @@ final class RandomScenario {
 
   private final SplittableRandom random;
   private final int brokerCount;
-  private final List<Line> lines = new ArrayList<>();
-
-  private record Line(long timeMs, String text) {}
-
-  /** The actions that begin and end a fault, each separated by commas. */
-  private record Fault(String begin, String end) {}
+  private final ScenarioLines lines;
 
   RandomScenario(long seed, int brokerCount) {
     random = new SplittableRandom(seed);
     this.brokerCount = brokerCount;
+    lines = new ScenarioLines(random, FIRST_FAULT_MS, LAST_FAULT_MS);
   }
 
   String generateText() {
@@ -67,26 +62,23 @@ final class RandomScenario {
       }
       loadChanges.add(new Fault("move_hot_shard " + broker, "send_goal m1"));
     }
-    addFaults("external", 20_000, networkFaults);
-    addFaults("load", 8000, loadChanges);
-    addFaults(
+    lines.addFaults("external", 20_000, networkFaults);
+    lines.addFaults("load", 8000, loadChanges);
+    lines.addFaults(
         "broker" + random.nextInt(brokerCount),
         10_000,
         List.of(
             new Fault("step_clock +3600", "step_clock -3600"),
             new Fault("step_clock -3600", "step_clock +3600")));
-    addFaults(
+    lines.addFaults(
         "agent0",
         60_000,
         List.of(new Fault("kill", "start"), new Fault("kill_workers 1", "start")));
-    addFaults(
+    lines.addFaults(
         "agent[12]",
         30_000,
         List.of(new Fault("freeze", "unfreeze"), new Fault("freeze_workers 1", "unfreeze")));
-    return lines.stream()
-        .sorted(Comparator.comparingLong(Line::timeMs))
-        .map(line -> line.timeMs() / 1000.0 + " " + line.text() + "\n")
-        .collect(Collectors.joining("", HEADER, FOOTER));
+    return lines.formatLines(HEADER, FOOTER);
   }
 
   private void addBrokerFaults(String node, boolean mayLoseData) {
@@ -104,30 +96,12 @@ final class RandomScenario {
                 new Fault("limit_descriptors -20", "restore_descriptors,start"),
                 new Fault("limit_descriptors 1", "restore_descriptors,start")));
     if (mayLoseData) {
-      addLines(FIRST_FAULT_MS - 5000, node, "freeze,copy_data,unfreeze");
+      lines.addActions(FIRST_FAULT_MS - 5000, node, "freeze,copy_data,unfreeze");
       for (String action : List.of("delete_data", "restore_data")) {
         faults.add(new Fault("kill," + action, "start"));
         faults.add(new Fault("kill," + action + ",start", "kill,start"));
       }
     }
-    addFaults(node, 15_000, faults);
-  }
-
-  /** Adds one random fault after another, with {@code meanGapMs} between them. */
-  private void addFaults(String node, long meanGapMs, List<Fault> faults) {
-    long timeMs = FIRST_FAULT_MS + random.nextLong(2 * meanGapMs);
-    while (timeMs < LAST_FAULT_MS) {
-      Fault fault = faults.get(random.nextInt(faults.size()));
-      addLines(timeMs, node, fault.begin());
-      timeMs += random.nextLong(200, random.nextBoolean() ? 3000 : 15_000);
-      addLines(timeMs, node, fault.end());
-      timeMs += random.nextLong(2 * meanGapMs);
-    }
-  }
-
-  private void addLines(long timeMs, String node, String actions) {
-    for (String action : actions.split(",", -1)) {
-      lines.add(new Line(timeMs, node + " " + action));
-    }
+    lines.addFaults(node, 15_000, faults);
   }
 }

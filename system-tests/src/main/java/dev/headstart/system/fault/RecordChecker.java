@@ -16,7 +16,6 @@ final class RecordChecker {
   private final Violations violations;
   private final KeyState[] keys = new KeyState[BatchContent.KEY_COUNT];
   private final Map<String, Double> scoresByText = new HashMap<>();
-  private long nextOffset;
   private long receivedMs = OutputRecord.NO_TIME;
   private volatile boolean hasHotKey;
 
@@ -39,12 +38,11 @@ final class RecordChecker {
     return hasHotKey;
   }
 
-  void checkRecord(OutputRecord record, long nowMs) {
-    if (record.shard() != shard || record.offset() != nextOffset) {
+  void checkRecord(OutputRecord record, long expectedOffset, long nowMs) {
+    if (record.shard() != shard || record.offset() != expectedOffset) {
       violations.addViolation(
-          Promise.CONTIGUOUS_OFFSETS, "expected " + shard + ":" + nextOffset + ": " + record);
+          Promise.CONTIGUOUS_OFFSETS, "expected " + shard + ":" + expectedOffset + ": " + record);
     }
-    nextOffset = record.offset() + 1;
     if (record.receivedMs() < receivedMs) {
       violations.addViolation(
           Promise.MONOTONIC_TIME, "follows received_ms " + receivedMs + ": " + record);
@@ -90,7 +88,9 @@ final class RecordChecker {
     return index < content.messageCount()
         && record.match().equals(BatchContent.getMatch(key))
         && record.player().equals(BatchContent.getPlayer(key))
-        && record.text().equals(content.getText(index));
+        && record.text().equals(content.getText(index))
+        && record.language().equals(content.getLanguage(index))
+        && record.tags().equals(content.getTags(index));
   }
 
   private void checkOrder(KeyState state, OutputRecord record, Batch batch, int index) {

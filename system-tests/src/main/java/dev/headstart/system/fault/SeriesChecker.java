@@ -8,8 +8,12 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Reads one series from any number of brokers. Row N of every reader must be the same, and must
@@ -20,18 +24,20 @@ final class SeriesChecker {
   private static final long READ_TIMEOUT_MS = 3000;
 
   private static final long RETRY_DELAY_MS = 100;
+  private static final int MAX_VALUE_COUNT = 64;
+  private static final String OTHER_VALUE = "(other)";
   private static final double MEAN_TOLERANCE = 1e-7;
 
   private final String match;
   private final long intervalMs;
-  private final boolean byPlayer;
+  private final String grouping;
   private final Violations violations;
   private final List<JsonNode> rows = new ArrayList<>();
 
-  SeriesChecker(String match, long intervalMs, boolean byPlayer, Violations violations) {
+  SeriesChecker(String match, long intervalMs, String grouping, Violations violations) {
     this.match = match;
     this.intervalMs = intervalMs;
-    this.byPlayer = byPlayer;
+    this.grouping = grouping;
     this.violations = violations;
   }
 
@@ -50,7 +56,7 @@ final class SeriesChecker {
                   intervalMs,
                   resumeMs,
                   endMs - endMs % intervalMs,
-                  byPlayer ? "&by=player" : "");
+                  grouping.isEmpty() ? "" : "&by=" + grouping);
       try (BrokerPool.ResponseStream stream = brokers.openStream(broker, path, READ_TIMEOUT_MS)) {
         if (stream.status() != 200) {
           continue;
@@ -86,27 +92,67 @@ final class SeriesChecker {
 
   /** Checks the first {@code rowCount} rows, which must be all that end by {@code endMs}. */
   synchronized void checkRows(int rowCount, RecordTotals totals, long endMs) {
-    List<Map.Entry<RecordTotals.Key, RecordTotals.Sums>> expected =
-        totals.sumIntervals(intervalMs, byPlayer).entrySet().stream()
-            .filter(row -> row.getKey().match().equals(match))
-            .filter(row -> row.getKey().startMs() + intervalMs <= endMs)
-            .toList();
+    Map<RecordTotals.Key, JsonNode> rowsByKey = new HashMap<>();
+    for (JsonNode row : rows.subList(0, rowCount)) {
+      String value = row.path(grouping.equals(RecordTotals.BY_PLAYER) ? "player" : "tag").asText();
+      rowsByKey.put(new RecordTotals.Key(row.path("start_ms").asLong(), match, value), row);
+    }
+    Map<RecordTotals.Key, RecordTotals.Sums> expected =
+        computeRows(totals, endMs, rowsByKey.keySet());
     if (rowCount != expected.size()) {
       violations.addViolation(
-          Promise.EXACT_SERIES, match + " has " + rowCount + " rows, expected " + expected.size());
+          Promise.EXACT_SERIES,
+          "%s by '%s' has %d rows, expected %d"
+              .formatted(match, grouping, rowCount, expected.size()));
     }
-    for (int index = 0; index < Math.min(rowCount, expected.size()); index++) {
-      if (!matchesSums(
-          rows.get(index), expected.get(index).getKey(), expected.get(index).getValue())) {
-        violations.addViolation(
-            Promise.EXACT_SERIES, "expected " + expected.get(index) + ": " + rows.get(index));
-      }
+    expected.forEach(
+        (key, sums) -> {
+          JsonNode row = rowsByKey.get(key);
+          if (row == null || !matchesSums(row, sums)) {
+            violations.addViolation(
+                Promise.EXACT_SERIES, "expected " + key + " with " + sums + ": " + row);
+          }
+        });
+    List<Long> startTimes =
+        rows.subList(0, rowCount).stream().map(row -> row.path("start_ms").asLong()).toList();
+    if (!startTimes.equals(startTimes.stream().sorted().toList())) {
+      violations.addViolation(Promise.EXACT_SERIES, match + " is not sorted by start_ms");
     }
   }
 
-  private static boolean matchesSums(JsonNode row, RecordTotals.Key key, RecordTotals.Sums sums) {
-    return row.path("start_ms").asLong() == key.startMs()
-        && row.path("player").asText().equals(key.player())
+  /** The cluster chooses which values of a tag have rows, so they come from {@code actualKeys}. */
+  private Map<RecordTotals.Key, RecordTotals.Sums> computeRows(
+      RecordTotals totals, long endMs, Set<RecordTotals.Key> actualKeys) {
+    Set<String> namedValues =
+        actualKeys.stream()
+            .map(RecordTotals.Key::value)
+            .filter(value -> !value.equals(OTHER_VALUE))
+            .collect(Collectors.toSet());
+    boolean isFull = grouping.startsWith("tag:") && namedValues.size() >= MAX_VALUE_COUNT;
+    if (isFull && namedValues.size() > MAX_VALUE_COUNT) {
+      violations.addViolation(
+          Promise.EXACT_SERIES, match + " has " + namedValues.size() + " values of " + grouping);
+    }
+    Map<RecordTotals.Key, RecordTotals.Sums> expected = new TreeMap<>(RecordTotals.Key.ORDER);
+    totals
+        .sumIntervals(intervalMs, grouping)
+        .forEach(
+            (key, sums) -> {
+              if (key.match().equals(match) && key.startMs() + intervalMs <= endMs) {
+                String value =
+                    isFull && !namedValues.contains(key.value()) ? OTHER_VALUE : key.value();
+                expected.merge(
+                    new RecordTotals.Key(key.startMs(), match, value),
+                    sums,
+                    RecordTotals.Sums::addSums);
+              }
+            });
+    expected.values().removeIf(sums -> sums.scoredCount() == 0);
+    return expected;
+  }
+
+  private static boolean matchesSums(JsonNode row, RecordTotals.Sums sums) {
+    return row.path("error_count").asLong() == sums.count() - sums.scoredCount()
         && row.path("count").asLong() == sums.scoredCount()
         && row.path("positive_count").asLong() == sums.positiveCount()
         && row.path("negative_count").asLong() == sums.negativeCount()

@@ -14,8 +14,8 @@ final class ShardConsumer {
   private final ShardOutput output;
   private final byte[] buffer = new byte[256 * 1024];
   private final ShardLag lag = new ShardLag();
-  private long nextOffset;
-  private long endOffset = Long.MAX_VALUE;
+  private long nextIndex;
+  private long endIndex = Long.MAX_VALUE;
   private int failureCount;
 
   private interface LineHandler {
@@ -52,34 +52,35 @@ final class ShardConsumer {
         output.getShard() + 1,
         true,
         (start, length) -> {
-          while (nextOffset >= output.getEndOffset()) {
+          while (nextIndex >= output.getRecordCount()) {
             Thread.sleep(RETRY_DELAY_MS);
           }
-          clock.sleepUntil(output.getArrivalMs(nextOffset) + lagMs);
-          output.compareLine(nextOffset, buffer, start, length);
+          clock.sleepUntil(output.getArrivalMs(nextIndex) + lagMs);
+          output.compareLine(nextIndex, buffer, start, length);
         });
   }
 
   /** Reads the last {@code recordCount} records again, from {@code broker} alone. */
   void rereadOutput(int broker, long recordCount) throws InterruptedException {
-    endOffset = output.getEndOffset();
-    nextOffset = Math.max(0, endOffset - recordCount);
+    endIndex = output.getRecordCount();
+    nextIndex = Math.max(0, endIndex - recordCount);
     readLines(
-        broker, false, (start, length) -> output.compareLine(nextOffset, buffer, start, length));
+        broker, false, (start, length) -> output.compareLine(nextIndex, buffer, start, length));
   }
 
   private void readLines(int firstBroker, boolean failover, LineHandler handler)
       throws InterruptedException {
     int broker = firstBroker % brokers.getBrokerCount();
-    while (nextOffset < endOffset) {
+    while (nextIndex < endIndex) {
+      long offset = output.getOffset(nextIndex);
       String path =
-          "/v1/scores?shard=" + output.getShard() + "&from=" + output.getShard() + ":" + nextOffset;
+          "/v1/scores?shard=" + output.getShard() + "&from=" + output.getShard() + ":" + offset;
       try (BrokerPool.ResponseStream stream =
           brokers.openStream(broker, path, BrokerPool.getTimeoutMs(failureCount))) {
         if (stream.status() == 200) {
           splitLines(stream.body(), handler);
         } else if (stream.status() == 400) {
-          output.addRejectedOffset(broker, nextOffset);
+          output.addRejectedOffset(broker, offset);
         } else if (stream.status() == 410) {
           throw new IllegalStateException("broker " + broker + " answered 410 to " + path);
         }
@@ -97,7 +98,7 @@ final class ShardConsumer {
   private void splitLines(InputStream input, LineHandler handler)
       throws IOException, InterruptedException {
     int pendingLength = 0;
-    while (nextOffset < endOffset && !Thread.currentThread().isInterrupted()) {
+    while (nextIndex < endIndex && !Thread.currentThread().isInterrupted()) {
       int readCount = input.read(buffer, pendingLength, buffer.length - pendingLength);
       if (readCount <= 0) {
         return;
@@ -105,18 +106,18 @@ final class ShardConsumer {
       failureCount = 0;
       int limit = pendingLength + readCount;
       int lineStart = 0;
-      for (int index = pendingLength; index < limit && nextOffset < endOffset; index++) {
+      for (int index = pendingLength; index < limit && nextIndex < endIndex; index++) {
         if (buffer[index] == '\n') {
           if (index > lineStart) {
             handler.handleLine(lineStart, index - lineStart);
-            nextOffset++;
+            nextIndex++;
           }
           lineStart = index + 1;
         }
       }
       pendingLength = limit - lineStart;
       System.arraycopy(buffer, lineStart, buffer, 0, pendingLength);
-      if (lag.checkPosition(nextOffset, clock.getNowMs())) {
+      if (lag.checkPosition(output.getOffset(nextIndex), clock.getNowMs())) {
         return;
       }
     }

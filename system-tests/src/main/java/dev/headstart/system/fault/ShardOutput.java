@@ -11,12 +11,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's output as the first consumer read it: checked, timed, and kept as one CRC-32C per
- * record for comparison with later reads. One thread appends; any thread compares.
+ * record for comparison with later reads. A record's index is its offset, except after the gap of a
+ * restore. One thread appends; any thread compares.
  */
 final class ShardOutput {
   private static final int PAGE_SIZE = 1024;
@@ -25,12 +28,16 @@ final class ShardOutput {
   private final int shard;
   private final RecordChecker checker;
   private final Violations violations;
-  private final RecordTotals totals;
+  private final Consumer<OutputRecord> listener;
+  private final @Nullable ShardOutput original;
   private final Map<Long, Page> pages = new ConcurrentHashMap<>();
   private final Queue<History.OutputGap> gaps = new ConcurrentLinkedQueue<>();
-  private final AtomicLong endOffset = new AtomicLong();
+  private final AtomicLong recordCount = new AtomicLong();
   private final LongAdder comparedCount = new LongAdder();
   private volatile long lastArrivalMs;
+  private volatile OffsetGap gap = new OffsetGap(Long.MAX_VALUE, 0);
+
+  private record OffsetGap(long index, long length) {}
 
   private static final class Page {
     final long arrivalMs;
@@ -41,13 +48,16 @@ final class ShardOutput {
     }
   }
 
+  /** {@code original} is the output of the cluster from which this one was restored, if any. */
   ShardOutput(
       int shard,
       Map<Integer, Batch> batchesBySequence,
-      RecordTotals totals,
+      Consumer<OutputRecord> listener,
+      @Nullable ShardOutput original,
       Violations violations) {
     this.shard = shard;
-    this.totals = totals;
+    this.listener = listener;
+    this.original = original;
     this.violations = violations;
     checker = new RecordChecker(shard, batchesBySequence, violations);
   }
@@ -57,29 +67,52 @@ final class ShardOutput {
       gaps.add(new History.OutputGap(shard, lastArrivalMs, nowMs));
     }
     lastArrivalMs = nowMs;
+    long index = recordCount.get();
     try {
       OutputRecord record = OutputRecord.parseLine(buffer, start, length);
-      totals.addRecord(record);
-      checker.checkRecord(record, nowMs);
+      if (original != null && gap.length() == 0) {
+        if (record.offset() >= original.getRecordCount()) {
+          gap = new OffsetGap(index, record.offset() - index);
+        } else if (!original.hasLine(record.offset(), buffer, start, length)) {
+          violations.addViolation(Promise.IMMUTABLE_OUTPUT, "the restore changed " + record);
+        }
+        if (record.offset() >= original.getRecordCount() && gap.length() <= 0) {
+          violations.addViolation(Promise.CONTIGUOUS_OFFSETS, "no gap precedes " + record);
+        }
+      }
+      listener.accept(record);
+      checker.checkRecord(record, getOffset(index), nowMs);
     } catch (IOException e) {
       violations.addViolation(
           Promise.NO_UNEXPECTED_RECORD,
           "invalid JSON: " + new String(buffer, start, length, UTF_8));
     }
-    long offset = endOffset.get();
-    Page page = pages.computeIfAbsent(offset / PAGE_SIZE, unused -> new Page(nowMs));
-    page.checksums[(int) (offset % PAGE_SIZE)] = computeChecksum(buffer, start, length);
-    endOffset.incrementAndGet();
+    Page page = pages.computeIfAbsent(index / PAGE_SIZE, unused -> new Page(nowMs));
+    page.checksums[(int) (index % PAGE_SIZE)] = computeChecksum(buffer, start, length);
+    recordCount.incrementAndGet();
   }
 
-  /** Compares a second read of {@code offset}, which must be below the end offset. */
-  void compareLine(long offset, byte[] buffer, int start, int length) {
+  long getOffset(long index) {
+    OffsetGap currentGap = gap;
+    return index < currentGap.index() ? index : index + currentGap.length();
+  }
+
+  long getIndex(long offset) {
+    OffsetGap currentGap = gap;
+    return offset < currentGap.index() ? offset : offset - currentGap.length();
+  }
+
+  /** Compares a second read of {@code index}, which must be below the record count. */
+  void compareLine(long index, byte[] buffer, int start, int length) {
     comparedCount.increment();
-    if (getPage(offset).checksums[(int) (offset % PAGE_SIZE)]
-        != computeChecksum(buffer, start, length)) {
+    if (!hasLine(index, buffer, start, length)) {
       violations.addViolation(
           Promise.IMMUTABLE_OUTPUT,
-          shard + ":" + offset + " changed to " + new String(buffer, start, length, UTF_8));
+          shard
+              + ":"
+              + getOffset(index)
+              + " changed to "
+              + new String(buffer, start, length, UTF_8));
     }
   }
 
@@ -90,9 +123,9 @@ final class ShardOutput {
         "broker " + broker + " answered 400 to from=" + shard + ":" + offset);
   }
 
-  /** Returns when the first record of the page that holds {@code offset} arrived. */
-  long getArrivalMs(long offset) {
-    return getPage(offset).arrivalMs;
+  /** Returns when the first record of the page that holds {@code index} arrived. */
+  long getArrivalMs(long index) {
+    return getPage(index).arrivalMs;
   }
 
   int getShard() {
@@ -103,8 +136,8 @@ final class ShardOutput {
     return checker.hasHotKey();
   }
 
-  long getEndOffset() {
-    return endOffset.get();
+  long getRecordCount() {
+    return recordCount.get();
   }
 
   long getComparedCount() {
@@ -115,12 +148,17 @@ final class ShardOutput {
   List<History.OutputGap> getGaps(long loadEndMs) {
     return Stream.concat(
             gaps.stream(), Stream.of(new History.OutputGap(shard, lastArrivalMs, loadEndMs)))
-        .filter(gap -> gap.startMs() < loadEndMs)
+        .filter(silence -> silence.startMs() < loadEndMs)
         .toList();
   }
 
-  private Page getPage(long offset) {
-    return Objects.requireNonNull(pages.get(offset / PAGE_SIZE));
+  private boolean hasLine(long index, byte[] buffer, int start, int length) {
+    return getPage(index).checksums[(int) (index % PAGE_SIZE)]
+        == computeChecksum(buffer, start, length);
+  }
+
+  private Page getPage(long index) {
+    return Objects.requireNonNull(pages.get(index / PAGE_SIZE));
   }
 
   private static int computeChecksum(byte[] buffer, int start, int length) {

@@ -12,11 +12,13 @@ final class StatusSampler {
 
   private final BrokerPool brokers;
   private final RunClock clock;
+  private final ZoneChecker zones;
   private final Queue<History.StatusSample> samples = new ConcurrentLinkedQueue<>();
 
-  StatusSampler(BrokerPool brokers, RunClock clock) {
+  StatusSampler(BrokerPool brokers, RunClock clock, ZoneChecker zones) {
     this.brokers = brokers;
     this.clock = clock;
+    this.zones = zones;
   }
 
   /** Runs until the thread is interrupted. */
@@ -29,6 +31,7 @@ final class StatusSampler {
           brokers.sendRequest(broker, "GET", "/v1/status", null, TIMEOUT_MS);
       if (response.status() == 200) {
         samples.add(parseSample(broker, ready, response.body()));
+        zones.checkStatus(broker, response.body(), clock.getNowMs());
       }
       Thread.sleep(INTERVAL_MS);
     }

@@ -53,7 +53,7 @@ record WindowFigures(
             .filter(History.BatchOutcome::wasRefused)
             .collect(
                 Collectors.toMap(
-                    batch -> batch.attempts().get(0).reason(),
+                    batch -> batch.attempts().get(batch.attempts().size() - 1).reason(),
                     History.BatchOutcome::messageCount,
                     Integer::sum)),
         findTakeoverMs(history, window),

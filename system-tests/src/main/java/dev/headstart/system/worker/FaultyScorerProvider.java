@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 public final class FaultyScorerProvider implements ScorerProvider {
   private static final int SLOWDOWN_FACTOR = 20;
+  private static final String TRANSIENT_PREFIX = "fault:UNTIL ";
 
   /** A misbehaviour. Only {@link #SLOW} outlasts the call: the worker stays 20 times slower. */
   public enum Fault {
@@ -34,6 +35,16 @@ public final class FaultyScorerProvider implements ScorerProvider {
     }
   }
 
+  /** Returns a text that makes the scorer throw for the next {@code durationMs}. */
+  public static String createTransientText(long durationMs) {
+    return TRANSIENT_PREFIX + (System.currentTimeMillis() + durationMs) + " good";
+  }
+
+  private static boolean isFailingNow(String text) {
+    return text.startsWith(TRANSIENT_PREFIX)
+        && System.currentTimeMillis() < Long.parseLong(text.split(" ", -1)[1]);
+  }
+
   @Override
   public String getName() {
     return "faulty";
@@ -48,6 +59,7 @@ public final class FaultyScorerProvider implements ScorerProvider {
     AtomicBoolean slow = new AtomicBoolean();
     return texts -> {
       if (texts.contains(Fault.THROW.getText())
+          || texts.stream().anyMatch(FaultyScorerProvider::isFailingNow)
           || (outageFile != null && Files.exists(Path.of(outageFile)))) {
         throw new IllegalArgumentException("injected failure");
       } else if (texts.stream().anyMatch(text -> text.startsWith(Fault.EXIT.getText()))

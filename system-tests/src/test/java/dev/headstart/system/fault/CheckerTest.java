@@ -29,7 +29,11 @@ class CheckerTest {
   private final RecordTotals totals = new RecordTotals();
   private final ShardOutput output =
       new ShardOutput(
-          0, Map.of(1, batch, laterBatch.getContent().sequence(), laterBatch), totals, violations);
+          0,
+          Map.of(1, batch, laterBatch.getContent().sequence(), laterBatch),
+          totals::addRecord,
+          null,
+          violations);
   private final List<History.StatusSample> samples = new ArrayList<>();
 
   @Test
@@ -128,12 +132,12 @@ class CheckerTest {
     ObjectNode row =
         Json.MAPPER.valueToTree(
             Map.of("start_ms", 7000, "count", 1, "mean_score", 0.5, "positive_count", 1));
-    SeriesChecker correct = new SeriesChecker(match, 1000, false, violations);
+    SeriesChecker correct = new SeriesChecker(match, 1000, RecordTotals.BY_MATCH, violations);
     correct.addRow(0, row);
     correct.checkRows(1, totals, 8000);
     assertViolations();
 
-    SeriesChecker wrong = new SeriesChecker(match, 1000, false, violations);
+    SeriesChecker wrong = new SeriesChecker(match, 1000, RecordTotals.BY_MATCH, violations);
     wrong.addRow(0, row.deepCopy().put(field, 2));
     wrong.addRow(0, row);
     wrong.checkRows(1, totals, 8000);
@@ -165,6 +169,7 @@ class CheckerTest {
             List.of(),
             List.of(),
             Map.of(),
+            0,
             0);
     assertThat(HistoryChecker.checkHistory(history).containsKey(Promise.PROGRESS))
         .isEqualTo(stalledShardCount == 1);
@@ -180,6 +185,7 @@ class CheckerTest {
             List.of(),
             List.of(),
             Map.of(),
+            0,
             0);
     WindowFigures figures =
         WindowFigures.computeFigures(history, new Window("late", Target.CONTRACT, 0, 1000));
@@ -213,7 +219,7 @@ class CheckerTest {
     BatchContent content = source.getContent();
     Map<String, Object> fields = new HashMap<>();
     fields.put("shard", 0);
-    fields.put("offset", output.getEndOffset());
+    fields.put("offset", output.getRecordCount());
     fields.put("match", BatchContent.getMatch(content.getKey(index)));
     fields.put("player", BatchContent.getPlayer(content.getKey(index)));
     fields.put("id", content.sequence() + "-" + index);
@@ -221,7 +227,7 @@ class CheckerTest {
     fields.put("score", 0.5);
     fields.put("received_ms", 7000);
     fields.put("model", "paced:1");
-    fields.put("key_sequence", output.getEndOffset() + 1);
+    fields.put("key_sequence", output.getRecordCount() + 1);
     fields.put("key_score", 0.5);
     fields.putAll(changedFields);
     byte[] line = Json.encode(fields);
@@ -236,6 +242,7 @@ class CheckerTest {
             samples,
             List.of(),
             violations.getSummaries(),
+            0,
             0);
     assertThat(HistoryChecker.checkHistory(history).keySet()).containsExactlyInAnyOrder(expected);
   }

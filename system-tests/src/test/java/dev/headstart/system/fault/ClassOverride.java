@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.version.VersionRange;
@@ -19,6 +20,7 @@ import java.util.stream.Collectors;
 import net.bytebuddy.ByteBuddy;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.dynamic.DynamicType;
+import net.bytebuddy.implementation.bytecode.assign.Assigner;
 
 /**
  * A change to one production method, in a class file that precedes the original on the class path.
@@ -31,7 +33,11 @@ public enum ClassOverride {
   NO_DEDUPLICATION("dev.headstart.broker.shard.state.ProducerTable", "register", RetryAsNew.class),
   /** Sends every retry through the log, as a leader does with one that arrives late. */
   LOGGED_RETRIES(
-      "dev.headstart.broker.shard.state.ProducerTable", "findRetryResult", NoRetryResult.class),
+      "dev.headstart.broker.shard.state.ProducerTable", "findRetryResult", EmptyResult.class),
+  /** A planted bug: a request with an Idempotency-Key counts as one without. */
+  IGNORED_KEY("dev.headstart.broker.ingress.PlainRoute", "findKeyId", EmptyResult.class),
+  /** A planted bug: every match belongs to the tenant default. */
+  WRONG_TENANT(Tenants.class.getName(), "getOwner", DefaultOwner.class),
   /** A planted bug: an agent accepts every command. */
   NO_FENCING(AgentCore.class.getName(), "advanceFence", NoRejection.class),
   /**
@@ -95,10 +101,19 @@ public enum ClassOverride {
     }
   }
 
-  static final class NoRetryResult {
+  static final class EmptyResult {
     @Advice.OnMethodExit
-    static void replaceResult(@Advice.Return(readOnly = false) Optional<Registration> result) {
+    static void replaceResult(@Advice.Return(readOnly = false) Optional<?> result) {
       result = Optional.empty();
+    }
+  }
+
+  static final class DefaultOwner {
+    @Advice.OnMethodExit
+    static void replaceResult(
+        @Advice.This Tenants tenants,
+        @Advice.Return(readOnly = false, typing = Assigner.Typing.DYNAMIC) Object result) {
+      result = tenants.getDefaultTenant();
     }
   }
 

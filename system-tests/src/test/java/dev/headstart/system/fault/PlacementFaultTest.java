@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Checks every promise while a zone is lost, brokers are added and removed, and two of five
@@ -40,10 +41,13 @@ class PlacementFaultTest {
           .with("replication.max_move_delay", "2s");
 
   @Test
-  void losesAZonesBrokersAndAgentAndThenRestartsAnotherBroker() throws Exception {
+  void losesAZonesBrokersAndAgentAndThenRestartsAnotherBroker(@TempDir Path credentialsDirectory)
+      throws Exception {
+    HeadstartConfig config =
+        RecordedCluster.addCredentials(
+            CONFIG.with("replication.replace_after", "2s"), credentialsDirectory);
     try (RecordedCluster run =
-        new RecordedCluster(
-            "zone-loss", CONFIG.with("replication.replace_after", "2s"), 6, ZONE_COUNT)) {
+        new RecordedCluster("zone-loss", config, 6, ZONE_COUNT, RecordedCluster.ALL_FEATURES)) {
       TestCluster cluster = run.getCluster();
       assertSpread(cluster.fetchLayout(), 3);
       int leaderId = waitForShardLeaderId(cluster);

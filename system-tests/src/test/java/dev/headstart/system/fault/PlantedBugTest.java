@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.system.TestCluster;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,24 @@ class PlantedBugTest {
                               > 1));
       assertThat(run.collectViolations())
           .containsKey(Promise.NO_DUPLICATE)
+          .doesNotContainKey(Promise.NO_LOSS);
+    }
+  }
+
+  @Test
+  void detectsIgnoredKeysAndUsageOfTheWrongTenant() throws Exception {
+    try (RecordedCluster run =
+        new RecordedCluster(
+            "ignored-keys",
+            CONFIG,
+            3,
+            /* zoneCount= */ 0,
+            Set.of(Feature.BINARY, Feature.PLAIN, Feature.TENANTS),
+            ClassOverride.IGNORED_KEY,
+            ClassOverride.WRONG_TENANT)) {
+      run.waitForOutput();
+      assertThat(run.collectViolations())
+          .containsKeys(Promise.NO_DUPLICATE, Promise.EXACT_USAGE)
           .doesNotContainKey(Promise.NO_LOSS);
     }
   }

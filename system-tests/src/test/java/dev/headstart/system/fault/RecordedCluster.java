@@ -2,6 +2,7 @@ package dev.headstart.system.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.cli.credentials.CredentialsGenerator;
 import dev.headstart.cli.local.NodeProcess;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
@@ -13,11 +14,13 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** A {@link TestCluster} under the recorder's load. Its waits count messages, not seconds. */
 final class RecordedCluster implements AutoCloseable {
   static final int BASELINE_RATE = 500;
+  static final Set<Feature> ALL_FEATURES = Set.of(Feature.values());
   private static final int PRODUCER_COUNT = 4;
   private static final String CLASS_PATH_PROPERTY = "java.class.path";
   private static final String ORIGINAL_CLASS_PATH = System.getProperty(CLASS_PATH_PROPERTY);
@@ -43,12 +46,46 @@ final class RecordedCluster implements AutoCloseable {
       int zoneCount,
       ClassOverride... overrides)
       throws Exception {
+    this(name, config, brokerCount, zoneCount, Set.of(), overrides);
+  }
+
+  /** {@code config} may come from {@link #addCredentials}. */
+  RecordedCluster(
+      String name,
+      HeadstartConfig config,
+      int brokerCount,
+      int zoneCount,
+      Set<Feature> features,
+      ClassOverride... overrides)
+      throws Exception {
     this.name = name;
     overrideClasses(overrides);
-    cluster = TestCluster.start(TestCluster.createDirectory(name), config, brokerCount, zoneCount);
+    cluster =
+        TestCluster.start(
+            TestCluster.createDirectory(name),
+            configureFeatures(config, features),
+            brokerCount,
+            zoneCount);
     recorder =
         new LoadRecorder(
-            cluster.getNodes().getUrls(), config.cluster().shards(), PRODUCER_COUNT, BASELINE_RATE);
+            new RecorderOptions(
+                cluster.getNodes().getUrls(),
+                config.cluster().shards(),
+                PRODUCER_COUNT,
+                BASELINE_RATE,
+                features,
+                config.security().credentialsDirectory().map(Path::getParent)),
+            /* backup= */ null);
+  }
+
+  /** Returns {@code config} with TLS, and with tokens for the operator and each tenant. */
+  static HeadstartConfig addCredentials(HeadstartConfig config, Path directory) throws Exception {
+    CredentialsGenerator generator = new CredentialsGenerator(directory);
+    generator.generateCredentials(List.of("127.0.0.1"));
+    for (Tenant tenant : Tenant.CONFINED) {
+      generator.addToken("admin", tenant.getName(), tenant.getName(), List.of());
+    }
+    return config.with("security.credentials_directory", directory.resolve("broker").toString());
   }
 
   /** Applies {@code overrides}, and no others, to the nodes that start from now on. */
@@ -122,11 +159,34 @@ final class RecordedCluster implements AutoCloseable {
     return violations;
   }
 
+  /**
+   * Restores {@code backup} after {@link #collectViolations}, and returns the copy's violations.
+   */
+  Map<Promise, Violations.Summary> collectRestoreViolations(RecordedBackup backup)
+      throws Exception {
+    close(); // Frees the cores, and ends the class overrides.
+    History history = backup.recordRestore(cluster.getNodes().getConfig(), TestCluster.TIMEOUT);
+    HistoryReport.printReport(history, List.of(), 0);
+    assertThat(history.comparedRecordCount()).isPositive();
+    return HistoryChecker.checkHistory(history);
+  }
+
   @Override
   public void close() throws IOException {
     recorder.close();
     cluster.close();
     System.setProperty(CLASS_PATH_PROPERTY, ORIGINAL_CLASS_PATH);
+  }
+
+  private static HeadstartConfig configureFeatures(HeadstartConfig config, Set<Feature> features) {
+    HeadstartConfig result = config;
+    if (features.contains(Feature.TAGS)) {
+      result = result.with("series.tags", "[team, seat]");
+    }
+    if (features.contains(Feature.TENANTS)) {
+      result = result.with("tenants", "{first: {match_prefix: m1}, second: {match_prefix: m2}}");
+    }
+    return features.contains(Feature.CORRECTIONS) ? result.with("worker.scorer", "faulty") : result;
   }
 
   private void waitForNewBatches(String description, Predicate<Batch> condition) throws Exception {

@@ -26,7 +26,9 @@ class RetentionTest {
     RunClock clock = new RunClock();
     try (TestCluster cluster = TestCluster.start("retention", config);
         BrokerPool brokers = new BrokerPool(cluster.getNodes().getUrls(), clock)) {
-      RecordingBatchSender sender = new RecordingBatchSender(brokers, clock);
+      RecordingBatchSender sender =
+          new RecordingBatchSender(
+              brokers, clock, RecorderOptions.createDefault(cluster.getNodes().getUrls()));
       long endMs = clock.getNowMs() + 10 * RETENTION_MS;
       long sentBytes = 0;
       for (int sequence = 1; sentBytes < MIN_SENT_BYTES || clock.getNowMs() < endMs; sequence++) {

@@ -53,7 +53,15 @@ class RollingUpgradeTest {
 
   @BeforeEach
   void startPreviousRelease() throws Exception {
-    run = new RecordedCluster("rolling-upgrade", CONFIG, PREVIOUS_RELEASE);
+    run =
+        new RecordedCluster(
+            "rolling-upgrade",
+            CONFIG,
+            3,
+            /* zoneCount= */ 0,
+            RecordedCluster.ALL_FEATURES,
+            PREVIOUS_RELEASE);
+    run.getRecorder().permitUnsupportedKeys();
     cluster = run.getCluster();
     secondAgent =
         new NodeProcess(
@@ -100,6 +108,7 @@ class RollingUpgradeTest {
     restartBrokers();
     assertThat(runCommand(0, "upgrade", "finalize"))
         .contains("The cluster has version " + NEW_VERSION);
+    run.getRecorder().requireKeys();
     assertThat(sendKeyedRequest(0, "").statusCode()).isEqualTo(200);
 
     NodeProcess broker = cluster.getBroker(2);

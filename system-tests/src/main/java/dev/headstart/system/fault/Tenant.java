@@ -1,0 +1,33 @@
+package dev.headstart.system.fault;
+
+import java.util.List;
+import java.util.Locale;
+
+/** The tenants of a cluster with {@link Feature#TENANTS}. The operator's token sends as DEFAULT. */
+enum Tenant {
+  DEFAULT(""),
+  FIRST("m1"),
+  SECOND("m2");
+
+  /** Those that have their own tokens. */
+  static final List<Tenant> CONFINED = List.of(FIRST, SECOND);
+
+  private final String match;
+
+  Tenant(String match) {
+    this.match = match;
+  }
+
+  static Tenant findOwner(String match) {
+    return CONFINED.stream().filter(owner -> owner.match.equals(match)).findAny().orElse(DEFAULT);
+  }
+
+  String getName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the only match of a confined tenant. */
+  String getMatch() {
+    return match;
+  }
+}
