@@ -115,13 +115,18 @@ final class RangeCost {
           && next.getValue().total.coreSeconds() >= reading.total.coreSeconds()
           && next.getValue().total.estimated() == reading.total.estimated()) {
         cost = next.getValue().total.minus(reading.total);
+        ledger.setCost(endS - billedS, endS, cost);
         reading = next.getValue();
       } else if (next == null
           || hasSurvivor(reading, next.getKey() - entry.getKey(), next.getKey())) {
         cost = pricePools(reading, billedS);
+        ledger.setCost(endS - billedS, endS, cost);
         int lateS = endS - Math.max(0, entry.getKey() + 1 + ASSIGNMENT_TIMEOUT_S);
         if (next != null && lateS > 0) {
-          cost = cost.minus(priceLostWorkers(reading, next.getKey(), lateS));
+          CostStatus lostCost = priceLostWorkers(reading, next.getKey(), lateS);
+          // Only the late seconds are cheaper, so a second's cost does not depend on the range.
+          ledger.setCost(endS - lateS, endS, pricePools(reading, lateS).minus(lostCost));
+          cost = cost.minus(lostCost);
         }
         estimatedCost += cost.coreSeconds();
         if (entry.getKey() < 0) {
@@ -132,7 +137,6 @@ final class RangeCost {
         continue;
       }
       sum = sum.plus(cost);
-      ledger.setCost(endS - billedS, endS, cost);
       if (entry.getKey() < openingEndS) {
         openingCost += cost.starting();
       }

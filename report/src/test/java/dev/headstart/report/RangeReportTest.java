@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
+import dev.headstart.core.config.ConfigLoader;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.FleetStatus;
@@ -509,6 +511,31 @@ class RangeReportTest implements HistorySource {
     addSample(DURATION_S - 1, CostStatus.ZERO, 1);
 
     assertThat(buildReport().cost().hot()).isEqualTo(DURATION_S + 20);
+  }
+
+  @Test
+  void usageOfAdjacentRangesAddsUpThroughAnOutageThatEndedAWorker() throws IOException {
+    TenantSettings tenants =
+        TenantSettings.ofConfigured(ConfigLoader.parseTenants("sky: {match_prefix: m}"));
+    addSample(-60, CostStatus.ZERO, 0);
+    addSample(DURATION_S, CostStatus.of(300, 0, 0, 180), 1);
+    rows.add(new LatencyPage.Row(START_SECOND, "m1", 1, Map.of(100, 1)));
+
+    for (int splitS = 1; splitS < DURATION_S; splitS++) {
+      assertThat(measureCost(tenants, 0, splitS) + measureCost(tenants, splitS, DURATION_S))
+          .as("split at %d s", splitS)
+          .isCloseTo(measureCost(tenants, 0, DURATION_S), within(1e-6));
+    }
+  }
+
+  private double measureCost(TenantSettings tenants, int fromS, int toS) throws IOException {
+    return RangeReport.measureUsage(
+            this, (START_SECOND + fromS) * 1000, (START_SECOND + toS) * 1000, tenants)
+        .results()
+        .stream()
+        .filter(result -> result.tenant().equals("sky"))
+        .mapToDouble(TenantResult::coreSeconds)
+        .sum();
   }
 
   @Test
