@@ -25,12 +25,14 @@ final class ClusterLauncher {
         Locale.ROOT,
         """
         Local mode: all replicas share one machine, so data survives a process crash but not the loss of this machine.
-        Starting %d brokers and an agent with %d worker slots; scorer %s, ceiling %s.
+        Starting %d brokers and %s; scorer %s, ceiling %s.
         Data and logs: %s
         Dashboard:     %s/
         """,
         cluster.getBrokers().size(),
-        config.agent().getSlotCount(),
+        cluster.getAgents().size() == 1
+            ? "an agent with " + config.agent().getSlotCount() + " worker slots"
+            : "an agent in each of " + cluster.getAgents().size() + " zones",
         config.worker().scorer(),
         config.admission().ceiling(),
         config.node().dataDirectory(),
