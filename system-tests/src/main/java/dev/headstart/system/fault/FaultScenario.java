@@ -85,28 +85,36 @@ record FaultScenario(List<Step> steps) {
         case "unpin_broker" -> recorder.getSender().pinBroker(BrokerPool.NO_BROKER);
         case "check_times" -> recorder.checkTimes();
         case "backup" ->
-            recorder.addRequiredTask(
+            repeatUntilSuccess(
+                recorder,
                 () -> backupListener.accept(RecordedBackup.takeBackup(recorder, outputDirectory)));
         case "permit_unsupported_keys" -> recorder.permitUnsupportedKeys();
         case "finalize" ->
-            recorder.addRequiredTask(() -> finalizeUpgrade(recorder, outputDirectory));
+            repeatUntilSuccess(
+                recorder,
+                () -> {
+                  AdminCommand.runCommand(
+                      recorder.getOptions(), outputDirectory, "upgrade", "finalize");
+                  recorder.requireKeys();
+                });
         case "enable", "window", "end" -> {}
         default -> throw new IllegalArgumentException("unknown action: " + step);
       }
     }
   }
 
-  /** The command refuses while any node is down or old, so this repeats it until it succeeds. */
-  private static void finalizeUpgrade(LoadRecorder recorder, Path logDirectory)
-      throws InterruptedException {
-    while (true) {
-      try {
-        AdminCommand.runCommand(recorder.getOptions(), logDirectory, "upgrade", "finalize");
-        recorder.requireKeys();
-        return;
-      } catch (IOException e) {
-        Thread.sleep(1000);
-      }
-    }
+  /** A command may fail while nodes are down, and must succeed once the faults have ended. */
+  private static void repeatUntilSuccess(LoadRecorder recorder, LoadRecorder.Task command) {
+    recorder.addRequiredTask(
+        () -> {
+          while (true) {
+            try {
+              command.run();
+              return;
+            } catch (IOException e) {
+              Thread.sleep(1000);
+            }
+          }
+        });
   }
 }

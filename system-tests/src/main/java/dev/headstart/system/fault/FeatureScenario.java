@@ -20,6 +20,7 @@ final class FeatureScenario {
   private static final String HEADER =
       """
       # Needs ZONE_COUNT=3 AGENT_COUNT=6 TLS=1. PREVIOUS_HEADSTART may name release 0.5 or later.
+      set node.warm_up=false
       set storage.retention=30m
       set storage.shared_dispatch_rate=100/s
       set storage.segment_size=1MiB
@@ -80,7 +81,7 @@ final class FeatureScenario {
                 new Fault("kill,delete_data", "start"), new Fault("kill,restore_data", "start"));
       }
       lines.addFaults(
-          "broker" + broker, broker == dataLossBroker ? 20_000 : 8000L * brokerCount, faults);
+          "broker" + broker, broker == dataLossBroker ? 25_000 : 12_000L * brokerCount, faults);
       for (String action : List.of("partition", "drop_packets_from", "drop_packets_to")) {
         networkFaults.add(new Fault(action + " broker" + broker, "heal"));
       }

@@ -27,6 +27,9 @@ final class LoadRecorder implements AutoCloseable {
   private static final int OLD_KEY_COUNT = 30;
   private static final long END_OFFSET_INTERVAL_MS = 100;
 
+  /** For this long, a broker may still save a request that its sender has given up. */
+  private static final long BROKER_RETRY_MS = 10_000;
+
   /** Covers the decisions of a cluster that starts before its load. */
   private static final long TIME_TOLERANCE_MS = 600_000;
 
@@ -189,6 +192,7 @@ final class LoadRecorder implements AutoCloseable {
     long loadEndMs = clock.getNowMs();
     producing = false;
     awaitTasks("a final answer to every batch", producers, timeout);
+    clock.sleepUntil(findLastOpenAttemptMs() + BROKER_RETRY_MS);
     awaitTasks("the repeats of old keys", List.of(submitTask(this::repeatOldKeys)), timeout);
     awaitTasks("the output of the barrier batch", List.of(submitTask(this::sendBarrier)), timeout);
     List<Future<?>> streams = new ArrayList<>();
@@ -268,6 +272,21 @@ final class LoadRecorder implements AutoCloseable {
 
   private List<Tenant> listReaders() {
     return options.hasTenantTokens() ? List.of(Tenant.values()) : List.of(Tenant.DEFAULT);
+  }
+
+  /** Returns the end of the last attempt whose batch stays without a known outcome. */
+  private long findLastOpenAttemptMs() {
+    return schedule.getBatchesBySequence().values().stream()
+        .map(Batch::getOutcome)
+        .filter(
+            batch ->
+                !batch.wasAcknowledged()
+                    && !batch.wasRefused()
+                    && !batch.wasAccepted(History.Body.EMPTY))
+        .flatMap(batch -> batch.attempts().stream())
+        .mapToLong(History.Attempt::endMs)
+        .max()
+        .orElse(-BROKER_RETRY_MS);
   }
 
   /** Repeats a sample of the keyed requests of the whole run, which must add nothing. */
@@ -394,6 +413,8 @@ final class LoadRecorder implements AutoCloseable {
     } catch (ExecutionException | TimeoutException e) {
       violations.addViolation(
           Promise.PROGRESS, "waiting " + timeout + " for " + description + ": " + e);
+      // A batch that was acknowledged after the barrier would otherwise seem lost.
+      tasks.forEach(task -> task.cancel(true));
     }
   }
 }
