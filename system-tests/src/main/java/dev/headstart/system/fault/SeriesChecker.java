@@ -3,6 +3,8 @@ package dev.headstart.system.fault;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.headstart.core.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -80,7 +82,11 @@ final class SeriesChecker {
     }
   }
 
-  synchronized void addRow(int index, JsonNode row) {
+  synchronized void addRow(int index, JsonNode receivedRow) {
+    // Releases before 0.5 lack these counts, and their records are in neither.
+    ObjectNode row = receivedRow.deepCopy();
+    row.putIfAbsent("error_count", IntNode.valueOf(0));
+    row.putIfAbsent("unreadable_count", IntNode.valueOf(0));
     if (index == rows.size()) {
       rows.add(row);
     } else if (!rows.get(index).equals(row)) {

@@ -6,6 +6,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -17,6 +18,9 @@ final class ZoneChecker {
 
   /** The time that the readiness may take to report a missing reserve. */
   private static final long MAX_UNREPORTED_MS = 10_000;
+
+  /** Without a controller, the readiness says that the fleet's figures are not current. */
+  private static final Set<String> EXPLAINING_REASONS = Set.of("zone_reserve", "no_controller");
 
   private final Violations violations;
   private final Map<Integer, Long> unreportedMsByBroker = new ConcurrentHashMap<>();
@@ -70,7 +74,7 @@ final class ZoneChecker {
         capacities.getCount() > 0
             && fleet.path("reserve_complete").asBoolean()
             && capacities.getSum() - capacities.getMax() < fleet.path("planned_peak").asDouble()
-            && !status.path("readiness").toString().contains("\"zone_reserve\"");
+            && status.at("/readiness/reasons").findValuesAsText("code").stream().noneMatch(EXPLAINING_REASONS::contains);
     // The time in which a broker gave no answer does not count.
     long elapsedMs =
         Math.min(POLL_INTERVAL_MS, nowMs - sampleTimeMsByBroker.getOrDefault(broker, nowMs));

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.shard.Registration;
-import dev.headstart.core.config.Tenants;
+import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.version.VersionRange;
@@ -20,7 +20,6 @@ import java.util.stream.Collectors;
 import net.bytebuddy.ByteBuddy;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.dynamic.DynamicType;
-import net.bytebuddy.implementation.bytecode.assign.Assigner;
 
 /**
  * A change to one production method, in a class file that precedes the original on the class path.
@@ -36,8 +35,8 @@ public enum ClassOverride {
       "dev.headstart.broker.shard.state.ProducerTable", "findRetryResult", EmptyResult.class),
   /** A planted bug: a request with an Idempotency-Key counts as one without. */
   IGNORED_KEY("dev.headstart.broker.ingress.PlainRoute", "findKeyId", EmptyResult.class),
-  /** A planted bug: every match belongs to the tenant default. */
-  WRONG_TENANT(Tenants.class.getName(), "getOwner", DefaultOwner.class),
+  /** A planted bug: usage counts every match for the tenant default. */
+  WRONG_TENANT(TenantSettings.class.getName(), "listOwnerships", EmptyList.class),
   /** A planted bug: an agent accepts every command. */
   NO_FENCING(AgentCore.class.getName(), "advanceFence", NoRejection.class),
   /**
@@ -108,12 +107,10 @@ public enum ClassOverride {
     }
   }
 
-  static final class DefaultOwner {
+  static final class EmptyList {
     @Advice.OnMethodExit
-    static void replaceResult(
-        @Advice.This Tenants tenants,
-        @Advice.Return(readOnly = false, typing = Assigner.Typing.DYNAMIC) Object result) {
-      result = tenants.getDefaultTenant();
+    static void replaceResult(@Advice.Return(readOnly = false) List<?> result) {
+      result = List.of();
     }
   }
 
