@@ -74,7 +74,8 @@ final class ZoneChecker {
         capacities.getCount() > 0
             && fleet.path("reserve_complete").asBoolean()
             && capacities.getSum() - capacities.getMax() < fleet.path("planned_peak").asDouble()
-            && status.at("/readiness/reasons").findValuesAsText("code").stream().noneMatch(EXPLAINING_REASONS::contains);
+            && status.at("/readiness/reasons").findValuesAsText("code").stream()
+                .noneMatch(EXPLAINING_REASONS::contains);
     // The time in which a broker gave no answer does not count.
     long elapsedMs =
         Math.min(POLL_INTERVAL_MS, nowMs - sampleTimeMsByBroker.getOrDefault(broker, nowMs));

@@ -239,7 +239,12 @@ class FeatureCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, other, true", "21, zone_reserve, true", "21, no_controller, true", "21, other, false"})
+  @CsvSource({
+    "20, other, true",
+    "21, zone_reserve, true",
+    "21, no_controller, true",
+    "21, other, false"
+  })
   void detectsAnUnreportedReserveThatLacksAZone(int peak, String reason, boolean correct)
       throws IOException {
     JsonNode status =
