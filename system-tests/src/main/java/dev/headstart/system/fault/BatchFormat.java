@@ -36,14 +36,12 @@ record BatchFormat(Route route, boolean binary, boolean tagged, Tenant sender) {
         features.contains(Feature.PLAIN) ? ROUTES.get(round % ROUTES.size()) : Route.NUMBERED,
         features.contains(Feature.BINARY) && round % 11 < 6,
         features.contains(Feature.TAGS),
-        options.hasTenantTokens()
-            ? Tenant.values()[sequence % Tenant.values().length]
-            : Tenant.DEFAULT);
+        options.hasTenantTokens() ? Tenant.ALL.get(sequence % Tenant.ALL.size()) : Tenant.DEFAULT);
   }
 
   /** A round is a run of sequences with one for each tenant. */
   static int getRound(int sequence) {
-    return sequence / Tenant.values().length;
+    return sequence / Tenant.ALL.size();
   }
 
   BatchFormat withSender(Tenant newSender) {

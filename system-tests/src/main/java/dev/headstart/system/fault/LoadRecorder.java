@@ -271,7 +271,7 @@ final class LoadRecorder implements AutoCloseable {
   }
 
   private List<Tenant> listReaders() {
-    return options.hasTenantTokens() ? List.of(Tenant.values()) : List.of(Tenant.DEFAULT);
+    return options.hasTenantTokens() ? Tenant.ALL : List.of(Tenant.DEFAULT);
   }
 
   /** Returns the end of the last attempt whose batch stays without a known outcome. */

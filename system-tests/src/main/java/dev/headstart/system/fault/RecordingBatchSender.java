@@ -123,7 +123,7 @@ final class RecordingBatchSender {
     }
     String path;
     if (format.route() == Route.NUMBERED) {
-      long sentSequence = sequence + format.sender().ordinal() * TENANT_SEQUENCE_STEP;
+      long sentSequence = sequence + Tenant.ALL.indexOf(format.sender()) * TENANT_SEQUENCE_STEP;
       // A broker that has not yet applied the sequence would count a conflicting body as demand.
       String query = body == Body.CONFLICTING ? "?reported=true" : "";
       path = "/v1/producers/" + batch.getProducer() + "/batches/" + sentSequence + query;

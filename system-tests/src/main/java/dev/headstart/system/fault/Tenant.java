@@ -12,6 +12,8 @@ enum Tenant {
   /** Those that have their own tokens. */
   static final List<Tenant> CONFINED = List.of(FIRST, SECOND);
 
+  static final List<Tenant> ALL = List.of(values());
+
   private final String match;
 
   Tenant(String match) {

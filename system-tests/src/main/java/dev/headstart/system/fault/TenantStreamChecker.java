@@ -32,7 +32,7 @@ final class TenantStreamChecker {
   /** Follows the stream across the brokers, until the thread is interrupted. */
   void followStream(BrokerPool brokers) throws InterruptedException {
     for (int attemptCount = 0; ; attemptCount++) {
-      int broker = brokers.chooseBroker(tenant.ordinal() + attemptCount);
+      int broker = brokers.chooseBroker(Tenant.ALL.indexOf(tenant) + attemptCount);
       String path =
           "/v1/scores?shard=%1$d&from=%1$d:%2$d".formatted(output.getShard(), nextOffset.get());
       int status = brokers.readLines(broker, tenant, path, this::checkLine);

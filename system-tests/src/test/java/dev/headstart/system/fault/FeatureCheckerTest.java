@@ -284,6 +284,25 @@ class FeatureCheckerTest {
     assertViolations(Promise.CONTIGUOUS_OFFSETS);
   }
 
+  /** The batch is acknowledged at 10 ms, and the restored cluster lacks it. */
+  @ParameterizedTest
+  @CsvSource({"10, false", "11, true"})
+  void requiresABatchThatWasAcknowledgedBeforeTheBackup(long backupStartMs, boolean isLost) {
+    batch.addAttempt(
+        new History.Attempt(Body.MESSAGES, 0, 0, 10, 200, CONTENT.messageCount(), "", false));
+    History restored =
+        new History(
+            List.of(batch.copyUntil(backupStartMs).getOutcome()),
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of(),
+            0,
+            0);
+    assertThat(HistoryChecker.checkHistory(restored).containsKey(Promise.NO_LOSS))
+        .isEqualTo(isLost);
+  }
+
   /** Returns the correct record of message {@code index}, as the first of its shard and key. */
   private static ObjectNode createRecord(int index) {
     String line = new String(CONTENT.encodeBody(), UTF_8).lines().toList().get(index);
