@@ -187,7 +187,9 @@ final class CapacityPolicy {
         Math.min(config.maxWorkers(), settings.getPinnedWorkerCount(observation.wallClockMs()));
     int minHotCount = Math.max(config.minWorkers(), pinnedCount);
     double[] levels =
-        supply.fillWarmTiers(
+        planner.fillReserve(
+            supply,
+            limits,
             targets.clone(),
             Math.max(targets[0], minHotCount * learned.workerRate()),
             holds.isReserveNeeded()

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
  * The fleet that the autoscaler holds at a steady load while a match is live, from configured
@@ -53,15 +54,14 @@ public record FleetSizing(
             headstart, config.workerRate().perSecond(), supply.getPeakCapacity(limits));
     FunctionSizing functions =
         FunctionSizing.compute(headstart, offeredRate, supply.getPeakCapacity(limits));
-    int[] quietCounts =
-        distributeWorkers(
-            headstart, planner.planCover(supply, limits, OptionalLong.empty()), reserve, functions);
-    int[] alertCounts =
-        distributeWorkers(
-            headstart,
-            planner.planCover(supply, limits, OptionalLong.of(config.maxLead().toMillis())),
-            reserve,
-            functions);
+    Function<OptionalLong, int[]> countPools =
+        alertAgeMs -> {
+          double[] levels = planner.planCover(supply, limits, alertAgeMs);
+          planner.fillReserve(supply, limits, levels, levels[0], reserve);
+          return distributeWorkers(headstart, levels, reserve, functions);
+        };
+    int[] quietCounts = countPools.apply(OptionalLong.empty());
+    int[] alertCounts = countPools.apply(OptionalLong.of(config.maxLead().toMillis()));
     int peakCount = countWorkers(config, functions.reduceLevel(getPeakCapacity(config, ceiling)));
     double[] peakLevels = new double[quietCounts.length];
     Arrays.fill(peakLevels, getPeakCapacity(config, ceiling));

@@ -28,12 +28,14 @@ public final class CapacityPlanner {
 
   private record PlanKey(PossibleBursts bursts, long dueOnsetMs) {}
 
+  private final HeadstartConfig headstart;
   private final AutoscalerConfig config;
   private final List<Integer> unusedSourceIndexes = new ArrayList<>();
   private final Map<PlanKey, double[]> cachedPlans = new HashMap<>();
 
   /** Excludes the tiers whose speed is not worth their price. They hold only overflow. */
   public CapacityPlanner(HeadstartConfig headstart) {
+    this.headstart = headstart;
     config = headstart.autoscaler();
     double load = TYPICAL_LOAD_OF_CEILING * headstart.admission().ceiling().perSecond();
     BurstLimits limits = BurstLimits.createExpected(headstart, load);
@@ -111,6 +113,22 @@ public final class CapacityPlanner {
         levels[level] = Math.min(levels[level], limits.ceiling());
       }
     }
+    return levels;
+  }
+
+  /**
+   * Raises the last of {@code levels} towards {@code totalCapacity}, and holds what exceeds the
+   * peak as a {@link SuspensionSpare}. Returns {@code levels}.
+   */
+  public double[] fillReserve(
+      Supply supply,
+      BurstLimits limits,
+      double[] levels,
+      double hotCapacity,
+      double totalCapacity) {
+    supply.fillWarmTiers(levels, hotCapacity, totalCapacity);
+    SuspensionSpare.placeSpare(
+        headstart, removeUnused(supply), levels, levels[levels.length - 1] - limits.peakRate());
     return levels;
   }
 

@@ -3,6 +3,7 @@ package dev.headstart.autoscaler.plan;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.WarmTier;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Sizes the reserve that replaces workers during a slow suspension, when they cannot be resumed in
@@ -21,11 +22,9 @@ public final class SuspensionSpare {
    * warning is detected scores again before the steepest burst needs it.
    */
   public static double computeShare(HeadstartConfig config) {
-    Duration available = config.autoscaler().minLead().minus(config.autoscaler().getShortestRise());
     double share = 0;
     for (WarmTier tier : config.listWarmTiers()) {
-      if (tier.suspend().plus(tier.resume()).compareTo(available) > 0
-          && tier.resume().compareTo(config.autoscaler().minLead()) < 0) {
+      if (needsSpare(config, tier)) {
         share = Math.max(share, tier.suspend().toMillis() / FULL_SUSPENSION_MS);
       }
     }
@@ -36,5 +35,31 @@ public final class SuspensionSpare {
   public static double extendReserve(HeadstartConfig config, double workerRate, double reserve) {
     double maxCapacity = config.autoscaler().maxWorkers() * workerRate;
     return Math.max(reserve, Math.min(reserve * (1 + computeShare(config)), maxCapacity));
+  }
+
+  /**
+   * Moves the spare from the last of {@code levels} into the first tier that needs one, as far as
+   * that has room. A slower tier could not replace its suspending workers in time.
+   */
+  static void placeSpare(HeadstartConfig config, Supply supply, double[] levels, double spare) {
+    List<WarmTier> tiers = config.listWarmTiers();
+    int last = levels.length - 1;
+    boolean isNeeded = false;
+    for (int level = 1; level < last; level++) {
+      isNeeded |=
+          supply.sources().get(level).maxCapacity() > 0 && needsSpare(config, tiers.get(level - 1));
+      if (isNeeded) {
+        double limit = Math.min(levels[last], levels[0] + supply.getWarmLimit(0, level));
+        levels[level] = Math.max(levels[level], Math.min(levels[level] + spare, limit));
+      }
+    }
+  }
+
+  private static boolean needsSpare(HeadstartConfig config, WarmTier tier) {
+    Duration minLead = config.autoscaler().minLead();
+    Duration available = minLead.minus(config.autoscaler().getShortestRise());
+    return !tier.suspend().isZero()
+        && tier.suspend().plus(tier.resume()).compareTo(available) > 0
+        && tier.resume().compareTo(minLead) < 0;
   }
 }
