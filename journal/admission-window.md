@@ -215,3 +215,17 @@ The last row is the cost of the first change. By itself, that change took the fi
 
 Three limits remain as expected failures. A ramp on a path of about 1.7 s is refused (`LongPathRampTest`). Twelve gates refuse batches of 6,000 messages when a failover meets a backlog of 0.8 s,
 and still refuse 15 s after an overload that leaves a path of 1.55 s (`ManyGatesTest`).
+
+## A failover as workers arrive
+
+In bursts whose warning was missed, `search` admits 0.3 to 2.7 points fewer messages than release 0.4. In seed 61006, 425,000 are refused instead of 304,000, and 110,000 of the difference are in the two seconds in which the workers arrive.
+The simulated failover comes just then. The new workers are idle while a queue stands, so the utilization falls below 75% and the brokers count as the short resource. The window then uses the drain rate of the 52 earlier workers.
+
+One fix was tried in the model: the brokers count as the limit only if the drain rate was below 90% of the fleet's capacity when it was measured.
+
+| Three gates, 50 workers and then 330 | Kept | With that rule |
+|---|---|---|
+| A stall of 0.6 s as they arrive, at 130,000/s: refused | 68,800 | 36,400 |
+| Brokers that save only 52,000/s, at 300,000/s: acknowledged and late | 97,800 | 217,800 |
+
+It was not adopted. For the first second, the gate cannot tell the two cases apart, and in an unwarned burst the contract permits refusals but not late messages. `SlowdownTest.stopsRefusingWhenWorkersArriveDuringAFailover` is an expected failure.

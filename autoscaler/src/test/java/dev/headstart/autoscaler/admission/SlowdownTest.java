@@ -225,6 +225,20 @@ class SlowdownTest {
   }
 
   @Test
+  @ExpectedToFail(value = "journal/admission-window.md", withExceptions = AssertionError.class)
+  void stopsRefusingWhenWorkersArriveDuringAFailover() {
+    cluster = new ModelCluster(3, 100);
+    cluster.offerLoad(8, source);
+
+    cluster.pipeline.workerCount = 630;
+    cluster.pipeline.workerSpeed = 0;
+    cluster.offerLoad(0.6, source);
+    cluster.pipeline.workerSpeed = 1;
+    cluster.offerLoad(5, source);
+    assertThat(source.refusedCount).isZero();
+  }
+
+  @Test
   void sparesASteadyMatchWhileABurstExceedsWhatTheBrokersSave() {
     cluster = new ModelCluster(3, 630);
     cluster.pipeline.saveRate = RATE / 2;
