@@ -1,6 +1,76 @@
-# Cost results of 0.2 and 0.3
+# Cost results
 
 The current figures are in [cost.md](../docs/cost.md). All are simulated, in % of `static`.
+
+## Final figures of 0.5
+
+At 20812f2b, against release 0.4 (6ae842a5), on seeds that had never been run. Admission had been replaced in between. The nights ran through a small program around `Simulator.runTrials`, in which all settings of a night
+shared one set of text detectors after a check that their inputs were equal. On seed 61001, `evaluate` gave the same bill for each of four settings.
+
+### The search
+
+`search --seeds 61001-61002`, `61003-61030` with the Leicester tweets as `--texts`, and `61031-61058` with the live chat. The first two seeds, a trial of the run time, failed none of 22 bursts in either build.
+Of the other 602 bursts, **both builds fail the same five**, so the cost figures count. That is 8 of 1,000 against a target of 2; the last search of 0.4 had found 3 of 1,086.
+
+| Seed | Warning | On time, 0.4 | 0.5 |
+|---|---|---|---|
+| 61006 | A pulse of one word in 30%, after a lookalike, with a producer pause | 95.3% | 93.6% |
+| 61016 | A pulse of common words in 12%, at 50 texts a second | 79.5% | 79.2% |
+| 61020 | An event, with a small rise and a producer pause, on three tiers | 61.3% | 60.8% |
+| 61037 | A gradual swing to 27%, amid an earlier burst's reactions | 91.2% | 88.5% |
+| 61058 | A gradual one in many words, to 12%, amid a small rise | 96.5% | 94.8% |
+
+Each is slightly worse in 0.5. In the one that was examined, the cause is [a failover as the workers arrive](admission-window.md#a-failover-as-workers-arrive).
+
+### The same nights in both builds
+
+| Eight nights each | 0.4, mean core-seconds | 0.5 | Of `static` | Range |
+|---|---|---|---|---|
+| Reference, seeds 61001 to 61008, held-out vocabulary | 2,241,944 | 2,241,953 | 43.6 | 38.5 to 48.4 |
+| Real traces | 2,023,177 | 2,023,174 | 55.9 | 35.9 to 71.9 |
+| Text only | 1,753,794 | 1,753,792 | 73.3 | 53.4 to 84.0 |
+
+No night differs by more than 52 core-seconds. Neither build has a late or refused message, and each night's worst p99 is equal. The text-only nights are search nights 62001, 62020, 62040, 62061, 62080, 62100, 62120 and 62141
+at 100 texts a second, with the eight forms in turn, over the Leicester, Manchester City and Atletico tweets and the live chat in turn. Each is the first seed from a multiple of 20 that draws a recorded background.
+
+### Other settings
+
+| All held | Reference | Real traces | Text only |
+|---|---|---|---|
+| Functions per request; targets 27, 21 and 42 | 24.05 | 19.54 | 33.68 |
+| The same without signals | 23.97 | 19.49 | 33.50 |
+| Functions per instance | 69.64 | 49.41 | 81.77 |
+| EC2, after the fix below | 84.20 | 86.72 | 97.61 |
+| Kubernetes | 100 | 100 | 100 |
+
+With the shipped scorer and 12 broker cores, functions cost 229,845 core-seconds against a target of 245,000. `many-matches` seeds 61001 and 61002 cost 84.2 and 84.5, with a ratio of 45 46.9 and 40.3 against a target of 50,
+and with functions 24.3 and 20.8. The six nights of the other scenarios are seeds 61001 to 61006, and `held-out-night` ran over the Liverpool tweets. The rival missed seed 61004. It was not run again for the sensitivity table, the real traces
+or the other rivals, so the claim that it can be cheaper there rests on the figures below.
+
+**The EC2 example missed seed 61008, also in 0.4,** with 91% of a burst on time. Earlier figures had used only its hibernated tier. The example also has a stopped one, and the spare for slow suspensions went there, because it was added to
+the last level. A goal came 15 s after a decoy's hedge had begun to hibernate, and the stopped workers needed 40 s. The spare is now held in the tier that it replaces, which raised the reference nights from 83.49 to 84.20.
+`SlowSuspensionTest` reproduces the miss.
+
+### The sensitivity table of 0.3
+
+Six reference nights, seeds 7101 to 7106, with earlier detectors. The floor is a fluid model's estimate without failovers, and no proof. Parentheses give the nights held, if not all.
+
+| Setting | Defaults | Trained `hedged` | Floor |
+|---|---|---|---|
+| Reference | 42.7% | Above | 29.7% |
+| No failovers | 38.8% | | 29.7% |
+| Three tiers | 31.3% | 39.8% | |
+| EC2's limits | 83.6% | 89.8% | 65.3% |
+| Resume 2 s | 25.2% | **24.0%** (5) | 22.1% |
+| Resume 5 s | 33.5% | 38.8% (5) | |
+| Resume 20 s | 77.7% | 89.3% | 62.6% |
+| Resume 36 s | 93.3% | **90.6%** (4) | 87.4% |
+| 5% of resumes fail | 45.3% | 76.2% | |
+| Warm price 1% | 37.0% | 71.4% | |
+| Warm price 35% | 58.6% | 81.2% | |
+| Pool of 200 | 76.1% | **74.0%** | 65.4% |
+| No warm pool | 100.0% | **97.1%** | 90.8% |
+| Rates spread 1.7x | 40.6% | 74.0% | |
 
 ## Final figures of 0.3
 

@@ -175,3 +175,9 @@ signal's own peak) and size (3 s above 10%) gave 19 s and none.
 The first 64 matches kept their entries for ever, and all matches had equal shares of the 400 samples, so a large
 match among 70 silent ones had 6 texts per digest. Entries now go by recent count, with a factor of 2 against churn, and
 samples by the square root of the count.
+
+## Explicit states
+
+`TextSignals` kept its state in a flag and two counters, from which each rule derived its own condition. `TopicState` now names the six states, and `DetectorParameters` holds the constants of the full detectors.
+To show that nothing changed, every decision of 24 simulated nights was hashed before and after: its actions, its inputs, and each match's rates, strengths, shares and firings at full precision.
+The nights were [eight each](cost-results.md#the-same-nights-in-both-builds) of the reference night, real traces and text-only warnings, and all 24 hashes are equal. No rule was removed, because no ablation was run.

@@ -57,6 +57,9 @@ With that cap, `many-matches --seed 9102`, also unseen, held every window at 41.
 **The cap was reverted, so both large nights miss the contract.** Every burst must meet its failover when the backlog is largest. Under the cap, two small bursts could use both stalls, and a large one then met its own only with an empty queue.
 The table shows only that the misses come from three or more failovers in one backlog. `OverlappingBurstsTest` reproduces the miss, and passes with the cap.
 
+No plan within the default `max_workers` can pass that test. Its onsets come every 0.7 s at the ceiling, and each starts a stall of 0.6 s while a backlog of 0.2 s remains. To end the series, the fleet would have to drain the first stall's backlog
+within about 0.1 s, which takes about five times the ceiling's capacity. That is a calculation, and no run. The real fix is a failover that does not stop scoring.
+
 ## One match's report
 
 The report read a row for every match and second, and charged each match for the default three hours, which exceeded its budget. The shards now sum the other matches by tenant, and the default range starts with the history.
