@@ -96,6 +96,22 @@ public final class BinaryReader {
     return values;
   }
 
+  /** Skips {@code length} bytes, and returns whether they equal {@code expected}. */
+  public boolean matchRange(int length, byte[] expected) {
+    int start = buffer.position();
+    skipBytes(length);
+    if (length != expected.length) {
+      return false;
+    }
+    // Names of one kind usually share a prefix, so they differ sooner from the end.
+    for (int index = length - 1; index >= 0; index--) {
+      if (buffer.get(start + index) != expected[index]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public void skipBytes(int length) {
     requireBytes(length).position(buffer.position() + length);
   }

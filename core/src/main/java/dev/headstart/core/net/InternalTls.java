@@ -10,6 +10,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -55,21 +56,27 @@ final class InternalTls {
 
   /** Returns the client context of a broker. */
   static SslContext createBrokerContext(Credentials files) {
-    return createClientContext(files, files.getBrokerCertificate(), files.getBrokerKey());
+    return createClientContext(
+        files,
+        files.getBrokerCertificate(),
+        files.getBrokerKey(),
+        SslContext.defaultClientProvider());
   }
 
-  /** Returns the client context of an agent or a worker. */
+  /** Returns the client context of an agent or a worker, whose blocking sockets need the JDK's. */
   static SslContext createAgentContext(Credentials files) {
-    return createClientContext(files, files.getAgentCertificate(), files.getAgentKey());
+    return createClientContext(
+        files, files.getAgentCertificate(), files.getAgentKey(), SslProvider.JDK);
   }
 
   private static SslContext createClientContext(
-      Credentials credentials, Path certificate, Path key) {
+      Credentials credentials, Path certificate, Path key, SslProvider provider) {
     KeyPairFiles pair = KeyPairFiles.read(certificate, key);
     return buildContext(
         credentials,
         () ->
             SslContextBuilder.forClient()
+                .sslProvider(provider)
                 .keyManager(pair.key(), pair.chain())
                 .trustManager(openFile(credentials.getAuthorityCertificate()))
                 .endpointIdentificationAlgorithm("HTTPS"));

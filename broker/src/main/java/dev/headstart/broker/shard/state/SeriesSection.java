@@ -8,7 +8,6 @@ import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.SeriesConfig;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -71,16 +70,15 @@ record SeriesSection(
     SeriesHeader header = isCompact ? SeriesHeader.readFrom(reader) : SeriesHeader.UNCOUNTED;
     byte[] requestedName = requestedMatch == null ? null : requestedMatch.getBytes(UTF_8);
     for (int count = readLength(reader, isCompact); count > 0; count--) {
-      byte[] name = reader.readRange(readLength(reader, isCompact));
+      int nameBytes = readLength(reader, isCompact);
+      String match =
+          requestedName == null
+              ? new String(reader.readRange(nameBytes), UTF_8)
+              : reader.matchRange(nameBytes, requestedName) ? requestedMatch : null;
       int contentBytes = readLength(reader, isCompact);
-      if (requestedName == null || Arrays.equals(requestedName, name)) {
+      if (match != null) {
         visitor.accept(
-            new SeriesSection(
-                second,
-                new String(name, UTF_8),
-                isCompact,
-                header,
-                reader.readRange(contentBytes)));
+            new SeriesSection(second, match, isCompact, header, reader.readRange(contentBytes)));
       } else {
         reader.skipBytes(contentBytes);
       }
