@@ -6,6 +6,8 @@ import dev.headstart.core.Failures;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.replication.GroupId;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +60,7 @@ final class LeaderRetrier {
     if (calls.size() > MAX_PENDING_CALLS) {
       call.fail(MAX_PENDING_CALLS + " operations are already pending");
     } else {
-      call.advance(nowNs);
+      call.advance(nowNs, findLeaderId);
     }
     return call.result;
   }
@@ -83,7 +85,10 @@ final class LeaderRetrier {
           isAnyDelayed || call.isDelayed(nowNs) || findLeaderId.apply(call.group).isEmpty();
     }
     hasDelayedCall.compareAndSet(false, isAnyDelayed);
-    calls.forEach(call -> call.advance(nowNs));
+    // Thousands of long polls can wait for one group, so its leader is looked up once.
+    Map<GroupId, Optional<Integer>> leaderIds = new HashMap<>();
+    calls.forEach(
+        call -> call.advance(nowNs, group -> leaderIds.computeIfAbsent(group, findLeaderId)));
     return isAnyDelayed;
   }
 
@@ -112,13 +117,13 @@ final class LeaderRetrier {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback records the failure.
-    void advance(long nowNs) {
+    void advance(long nowNs, Function<GroupId, Optional<Integer>> leaderLookup) {
       String reason = refusalReason;
       if (reason != null || nowNs - deadlineNs >= 0) {
         fail(reason != null ? reason : lastFailure);
         return;
       }
-      int leaderId = findLeaderId.apply(group).orElse(NO_BROKER);
+      int leaderId = leaderLookup.apply(group).orElse(NO_BROKER);
       if (leaderId == NO_BROKER) {
         reportDelay();
       } else if (claimAttempt(leaderId, nowNs)) {
