@@ -22,6 +22,9 @@ Of the other 602 bursts, **both builds fail the same five**, so the cost figures
 
 Each is slightly worse in 0.5. In the one that was examined, the cause is [a failover as the workers arrive](admission-window.md#a-failover-as-workers-arrive).
 
+Seed 61020 also showed an old bug. The pause hid the onset, so the first refusals seemed to come from lost workers. As soon as the warned rise had ended, the controller took the load for retries, and cut the hot pool from 573 workers to 98
+under 300,000 messages/s. A warned rise now ends that assumption. The night's refusals fell from 4,710,000 to 132,000, and the burst still misses, with 98.7% on time.
+
 ### The same nights in both builds
 
 | Eight nights each | 0.4, mean core-seconds | 0.5 | Of `static` | Range |

@@ -130,6 +130,9 @@ final class CapacityPolicy {
         hotCapacity,
         nowMs);
     shortage.setRefusing(feedback.isRefusing(nowMs), supply.getSlowestResumeMs());
+    if (forecast.rise().onset() == Rise.Onset.WARNED) {
+      shortage.recordWarnedRise();
+    }
     List<RuntimeSettings.Fixture> fixtures =
         settings.listFixturesWithin(2 * learned.coldStartMs() + 60_000, observation.wallClockMs());
     // No event ends a match, because a wrong one must not remove cover. If a report is missing, the
@@ -146,7 +149,7 @@ final class CapacityPolicy {
         forecast.alertAgeMs().isPresent() || feedback.isRefusing(nowMs));
 
     double load =
-        isRetrying(forecast)
+        shortage.isRecovering()
             ? Math.min(forecast.load(), shortage.getCapacityLimit())
             : forecast.load();
     BurstLimits limits =
@@ -233,11 +236,6 @@ final class CapacityPolicy {
     return shortage.isRecovering() || feedback.isStale();
   }
 
-  /** Returns whether retries after a loss of workers explain any rise of the offered rate. */
-  private boolean isRetrying(ClusterForecast forecast) {
-    return shortage.isRecovering() && forecast.rise().onset() != Rise.Onset.WARNED;
-  }
-
   private Demand findDemand(
       ClusterForecast forecast, Supply supply, BurstLimits limits, long nowMs) {
     double load = limits.load();
@@ -259,7 +257,7 @@ final class CapacityPolicy {
               room.alert(),
               bounded -> planner.planCover(alertSupply, bounded, forecast.alertAgeMs())));
     }
-    if (!isRetrying(forecast)) {
+    if (!shortage.isRecovering()) {
       String reason = "rate forecast one resume delay ahead";
       if (forecast.rise().onset() == Rise.Onset.WARNED) {
         demand.raiseForAlert(

@@ -46,6 +46,11 @@ public final class ShortageClassifier {
     wasRefusing = refusing;
   }
 
+  /** Ends a recovery, because a warned burst has made the earlier load no measure of the demand. */
+  public void recordWarnedRise() {
+    recoveringUntilMs = Long.MIN_VALUE;
+  }
+
   /** Returns whether lost workers explain the refusals, and retries a rise of the offered rate. */
   public boolean isRecovering() {
     return nowMs < recoveringUntilMs;

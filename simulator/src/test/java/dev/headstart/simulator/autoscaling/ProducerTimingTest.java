@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Producers that pause or flush, with an unchanged demand. */
 class ProducerTimingTest {
@@ -30,6 +31,16 @@ class ProducerTimingTest {
 
   private Report simulateRates(
       int durationS, MatchEventType event, int eventS, IntToDoubleFunction rateByTimeMs)
+      throws IOException {
+    return simulateRates(HeadstartConfig.DEFAULTS, durationS, event, eventS, rateByTimeMs);
+  }
+
+  private Report simulateRates(
+      HeadstartConfig config,
+      int durationS,
+      MatchEventType event,
+      int eventS,
+      IntToDoubleFunction rateByTimeMs)
       throws IOException {
     Path file = directory.resolve("trace.jsonl");
     try (TraceWriter writer = TraceWriter.create(file)) {
@@ -42,8 +53,7 @@ class ProducerTimingTest {
                 timeMs, "m1", "", "", rateByTimeMs.applyAsDouble(timeMs) * STEP_MS / 1000));
       }
     }
-    return Simulator.createReport(
-        Workload.fromFile(file, 1), Trial.ofConfiguredPolicy(HeadstartConfig.DEFAULTS));
+    return Simulator.createReport(Workload.fromFile(file, 1), Trial.ofConfiguredPolicy(config));
   }
 
   @ParameterizedTest
@@ -97,6 +107,43 @@ class ProducerTimingTest {
 
     assertThat(report.timeline().subList(130, 160)).allMatch(row -> row.hot() >= 490);
     assertThat(report.totals().countLateOrRefused()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 3000})
+  void aPauseAtTheOnsetCausesNoRefusalAfterThePeak(int pauseMs) throws IOException {
+    List<TimelineRow> rows = simulatePauseAtOnset(pauseMs).timeline().subList(70, 130);
+
+    assertThat(rows.stream().flatMap(row -> row.matches().values().stream()))
+        .allMatch(counts -> counts.refused() == 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The pause hides the onset, at which the fastest tier must be resumed",
+      withExceptions = AssertionError.class)
+  void holdsTheContractWithAPauseAtTheOnsetAndAFastTier() throws IOException {
+    assertThat(simulatePauseAtOnset(2000).listFailedWindows()).isEmpty();
+  }
+
+  /** A warned burst begins at 55 s and peaks at 70 s. */
+  private Report simulatePauseAtOnset(int pauseMs) throws IOException {
+    return simulateRates(
+        HeadstartConfig.DEFAULTS.with(
+            "warm_pool.tiers",
+            "[{name: a, kind: frozen, resume: 1s, price: 0.35},"
+                + " {name: b, kind: hibernated, resume: 10s, price: 0.1},"
+                + " {name: c, kind: stopped, resume: 36s, price: 0.01}]"),
+        130,
+        MatchEventType.GOAL,
+        25,
+        timeMs -> {
+          double progress = Math.min(1, Math.max(0, timeMs - 55_000) / 15_000.0);
+          double decay = Math.pow(0.5, Math.max(0, timeMs - 70_000) / 20_000.0);
+          return timeMs >= 55_000 && timeMs < 55_000 + pauseMs
+              ? 0
+              : 40_000 + 290_000 * progress * (2 - progress) * decay;
+        });
   }
 
   @Test
