@@ -8,7 +8,6 @@ import dev.headstart.broker.cluster.disk.DiskReport;
 import dev.headstart.broker.cluster.disk.PromiseTable;
 import dev.headstart.broker.cluster.topology.Lane;
 import dev.headstart.broker.cluster.topology.Topology;
-import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.ReplicationConfig;
@@ -219,12 +218,7 @@ public final class ClusterCore {
     VersionPlanner.planActivation(current).ifPresent(topology::mergeTopology);
     recoverDoubtfulGroups();
     Optional<String> problem = current.findProblem();
-    try {
-      ClusterFormation.formCluster(clusterConfig, current, random)
-          .ifPresent(topology::mergeTopology);
-    } catch (InvalidInputException e) {
-      problem = Optional.ofNullable(e.getMessage());
-    }
+    ClusterFormation.formCluster(clusterConfig, current, random).ifPresent(topology::mergeTopology);
     if (problem.isEmpty() || current.nowNs - warnAtNs >= 0) {
       problem.ifPresent(text -> LOG.warn("Broker {} is not ready: {}", selfId, text));
       warnAtNs = current.nowNs + WARNING_INTERVAL_NS;

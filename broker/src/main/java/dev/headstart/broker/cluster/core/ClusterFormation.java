@@ -7,14 +7,15 @@ import dev.headstart.broker.cluster.topology.Lane;
 import dev.headstart.broker.cluster.topology.RestoreState;
 import dev.headstart.broker.cluster.topology.Site;
 import dev.headstart.broker.cluster.topology.Topology;
-import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.membership.LaneStatus;
 import dev.headstart.core.version.ClusterVersion;
 import dev.headstart.replication.GroupId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -31,7 +32,7 @@ final class ClusterFormation {
 
   private ClusterFormation() {}
 
-  /** Throws {@link InvalidInputException} if the brokers run on too few machines. */
+  /** Returns empty if the cluster cannot form yet, or if another broker forms it. */
   static Optional<Topology> formCluster(
       ClusterConfig config, ClusterView view, RandomGenerator random) {
     Map<Integer, Site> sites = new TreeMap<>();
@@ -45,6 +46,9 @@ final class ClusterFormation {
         return Optional.empty();
       }
       sites.put(broker.id(), peer.response().sample().site());
+    }
+    if (InitialPlacement.findMachineShortage(sites, config.replicas()).isPresent()) {
+      return Optional.empty();
     }
     List<Topology.Placement> placements =
         InitialPlacement.placeGroups(
@@ -74,6 +78,27 @@ final class ClusterFormation {
             ClusterVersion.of(findCommonVersion(config, view)));
     LOG.info("Formed a new cluster of brokers {}", sites.keySet());
     return Optional.of(topology);
+  }
+
+  /** Returns why the broker of {@code view} has no topology yet. */
+  static String describeDelay(ClusterView view) {
+    NavigableMap<Integer, Site> sites = new TreeMap<>();
+    List<Integer> unreachableIds = new ArrayList<>();
+    for (BrokerAddress broker : view.brokers) {
+      view.findSite(broker.id())
+          .ifPresentOrElse(
+              site -> sites.put(broker.id(), site), () -> unreachableIds.add(broker.id()));
+    }
+    if (!unreachableIds.isEmpty()) {
+      return "a new cluster forms once all of cluster.brokers answer, and %s do not"
+          .formatted(unreachableIds);
+    }
+    int formingId = sites.firstKey();
+    int replicaCount = view.findSample(formingId).orElseThrow().targets().replicaCount();
+    return InitialPlacement.findMachineShortage(sites, replicaCount)
+        .orElse(
+            "all of cluster.brokers answer, but broker %d has not formed the cluster yet; if this lasts, read its log"
+                .formatted(formingId));
   }
 
   /** Returns the newest version that all brokers support. All of them must be reachable. */

@@ -323,9 +323,7 @@ public final class ClusterView {
   /** Returns empty if this broker is a member, and every replica placed on it is caught up. */
   public Optional<String> findProblem() {
     if (topology == null) {
-      return Optional.of(
-          "a new cluster forms once all of cluster.brokers answer, and only %s do"
-              .formatted(listReachableIds()));
+      return Optional.of(ClusterFormation.describeDelay(this));
     }
     if (duplicateAddress != null) {
       return Optional.of(

@@ -29,12 +29,9 @@ public final class InitialPlacement {
    */
   public static List<Topology.Placement> placeGroups(
       Map<Integer, Site> sites, int replicaCount, int shardCount, int laneCount) {
-    if (sites.values().stream().map(Site::machineId).distinct().count() < replicaCount) {
-      Map<Integer, String> machineIds = new TreeMap<>();
-      sites.forEach((id, site) -> machineIds.put(id, site.machineId()));
-      throw new InvalidInputException(
-          "the brokers must run on at least %d machines, found %s. Containers on one host are one machine. Move the brokers, correct node.machine_id or cluster.replicas, or set cluster.single_machine to true for a test"
-              .formatted(replicaCount, machineIds));
+    Optional<String> shortage = findMachineShortage(sites, replicaCount);
+    if (shortage.isPresent()) {
+      throw new InvalidInputException(shortage.get());
     }
     List<Topology.Placement> placements = new ArrayList<>();
     Stream.of(
@@ -52,6 +49,18 @@ public final class InitialPlacement {
                         EntryPosition.NONE,
                         List.of())));
     return placements;
+  }
+
+  /** Returns an error message if {@code sites} has fewer machines than {@code replicaCount}. */
+  public static Optional<String> findMachineShortage(Map<Integer, Site> sites, int replicaCount) {
+    if (sites.values().stream().map(Site::machineId).distinct().count() >= replicaCount) {
+      return Optional.empty();
+    }
+    Map<Integer, String> machineIds = new TreeMap<>();
+    sites.forEach((id, site) -> machineIds.put(id, site.machineId()));
+    return Optional.of(
+        "the brokers must run on at least %d machines, found %s. Containers on one host are one machine. Move the brokers, correct node.machine_id or cluster.replicas, or set cluster.single_machine to true for a test"
+            .formatted(replicaCount, machineIds));
   }
 
   /**
