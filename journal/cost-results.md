@@ -24,6 +24,7 @@ Each is slightly worse in 0.5. In the one that was examined, the cause is [a fai
 
 Seed 61020 also showed an old bug. The pause hid the onset, so the first refusals seemed to come from lost workers. As soon as the warned rise had ended, the controller took the load for retries, and cut the hot pool from 573 workers to 98
 under 300,000 messages/s. A warned rise now ends that assumption. The night's refusals fell from 4,710,000 to 132,000, and the burst still misses, with 98.7% on time.
+With that fix, the same 602 bursts were searched again. The same five fail: seed 61016 rose to 90.7%, and the other three are unchanged. The cost nights were not run again, because the fix acts only after a refusal.
 
 ### The same nights in both builds
 
