@@ -20,7 +20,7 @@ from lag import LagDetector, start_polling
 
 
 def read_scores(brokers: Brokers, position: str, to_ms: int | None = None) -> Iterator[dict[str, Any]]:
-    """Yields records from position on: "earliest", "latest" or a list such as "0:18,1:43".
+    """Yields records from position on: "earliest", "latest", a time or a list such as "0:18,1:43".
 
     With to_ms, ends after the records that were received before that Unix time.
     Raises RequestError if a recovery of the cluster has removed records that were yielded.
@@ -37,6 +37,7 @@ def _follow_streams(
     brokers: Brokers, position: str, end_query: str, detector: LagDetector
 ) -> Iterator[dict[str, Any]]:
     reported_missing = ""
+    from_ms = 0
     while True:
         response = brokers.open_response("GET", f"/v1/scores?from={urllib.parse.quote(position)}{end_query}")
         # The header also covers the shards that send no record before the broker fails.
@@ -48,6 +49,8 @@ def _follow_streams(
         if not entries:
             brokers.record_foreign_answer(response.status)
             continue
+        # Offsets do not include a requested time, so a resumed stream can have earlier records.
+        from_ms = int(response.getheader("Headstart-From-Ms", from_ms))
         missing = response.getheader("Headstart-Missing", "")
         if missing and missing != reported_missing:
             print(f"warning: records of these Unix times are missing: {missing}", file=sys.stderr)
@@ -75,7 +78,8 @@ def _follow_streams(
                     time_ms = max(entries[record["shard"]][1], record.get("received_ms", 0))
                     entries[record["shard"]] = (record["offset"] + 1, time_ms)
                     is_slow = detector.check_arrival(record["shard"], record["offset"], arrival_s)
-                    yield record
+                    if record.get("received_ms", from_ms) >= from_ms:
+                        yield record
         except NETWORK_ERRORS as error:
             cause = error
         if is_slow:

@@ -119,6 +119,37 @@ class PythonExamplesTest {
   }
 
   @Test
+  void theConsumerOmitsRecordsBeforeItsStartTimeAfterResuming() throws Exception {
+    String program =
+        """
+        import http.server, sys, threading
+        sys.path.insert(0, "../examples/python")
+        import brokers, consumer
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.send_response_only(200)
+                self.send_header("Headstart-Resume-From", "0:5@100")
+                if "from=1800000000000" in self.path:
+                    self.send_header("Headstart-From-Ms", "1800000000000")
+                self.end_headers()
+                if "from=0%3A5" in self.path:
+                    self.wfile.write(b'{"shard":0,"offset":5,"received_ms":1799999999999}\\n')
+                    self.wfile.write(b'{"shard":0,"offset":6,"received_ms":1800000000000}\\n')
+
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        server.handle_error = lambda *_: None
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        client = brokers.Brokers([f"http://127.0.0.1:{server.server_port}"], None, "consume", False)
+        print(next(consumer.read_scores(client, "1800000000000"))["offset"])
+        """;
+    try (CommandProcess python = startPython("start-time", List.of("-c", program))) {
+      python.waitForExit();
+      assertThat(python.readOutput()).isEqualTo("6\n");
+    }
+  }
+
+  @Test
   void theConsumerLeavesABrokerThatSendsATenthOfTheRecords() throws Exception {
     String program =
         """
