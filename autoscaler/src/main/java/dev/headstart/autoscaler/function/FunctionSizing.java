@@ -12,7 +12,7 @@ import java.util.OptionalLong;
  * second.
  *
  * @param reliedCapacity the capacity for which no machine is held; 0 without the tier
- * @param baseCapacity the capacity that machines hold in any case
+ * @param baseCapacity the capacity that machines hold in any case, up to {@code max_workers}
  * @param quietInstances the ready instances without an alert
  * @param quietCores the instances' billed cores without an alert
  * @param alertCores the same during an alert
@@ -45,8 +45,12 @@ public record FunctionSizing(
       return NONE;
     }
     double coresPerCapacity = functions.price() / instanceRate;
-    double base = FunctionPricing.computeRelativePrice(config) > 1 ? load : 0;
+    double maxBase =
+        FunctionPricing.computeRelativePrice(config) > 1
+            ? config.autoscaler().maxWorkers() * config.autoscaler().workerRate().perSecond()
+            : 0;
     if (functions.billing() == FunctionsConfig.Billing.REQUEST) {
+      double base = Math.min(load, maxBase);
       double held = Math.max(0, Math.min(relied, reserveCapacity - base));
       double idleCores =
           coresPerCapacity
@@ -68,10 +72,11 @@ public record FunctionSizing(
         planner
             .planCover(supply, limits, OptionalLong.of(config.autoscaler().maxLead().toMillis()))[
             0];
-    double machines = Math.max(base > 0 ? quiet : 0, reserveCapacity - relied);
+    double base = load > 0 ? Math.min(quiet, maxBase) : 0;
+    double machines = Math.max(base, reserveCapacity - relied);
     return new FunctionSizing(
         relied,
-        base > 0 ? quiet : 0,
+        base,
         (int) Math.ceil(Math.max(0, quiet - machines) / instanceRate),
         coresPerCapacity * Math.max(0, quiet - machines),
         coresPerCapacity * Math.max(0, alert - machines),

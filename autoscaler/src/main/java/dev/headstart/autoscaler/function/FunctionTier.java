@@ -175,7 +175,10 @@ public final class FunctionTier {
     double planned = budget.isLow() ? 0 : choosePlannedCapacity(reserve);
     Integer limit = provider.getInstanceLimit();
     double relied = limit == null ? planned : Math.min(planned, limit * instanceRate);
-    double base = getBaseCapacity(inputs.fleet());
+    double base =
+        Math.min(
+            getBaseCapacity(inputs.fleet()),
+            config.autoscaler().maxWorkers() * inputs.learned().workerRate());
     PoolTarget machineTarget =
         relied > 0 ? inputs.poolTarget().subtractCapacity(relied, base) : inputs.poolTarget();
 

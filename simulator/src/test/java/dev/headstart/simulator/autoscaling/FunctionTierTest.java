@@ -162,6 +162,34 @@ class FunctionTierTest {
     assertThat(report.cost().functions() - openingCost).isBetween(30_000.0, 31_000.0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"request, 2s", "request, 60s", "instance, 2s", "instance, 60s"})
+  void functionsHoldTheBaseLoadThatMaxWorkersCannot(String billing, String coldStart) {
+    Workload busy = Workload.fromPlan(new PlanningNight(600, 200_000, 600_000, 1, 1).createPlan(), 1);
+    HeadstartConfig config =
+        FUNCTIONS
+            .with("functions.billing", billing)
+            .with("autoscaler.cold_start", coldStart)
+            .with("autoscaler.max_workers", "20");
+
+    Report report = Simulator.createReport(busy, Trial.ofConfiguredPolicy(config));
+
+    assertThat(report.totals().refused()).isZero();
+    assertThat(report.contractHeld()).isTrue();
+  }
+
+  @Test
+  void instancesHoldTheWholeReserveBesideTooFewMachines() {
+    Workload busy = Workload.fromPlan(new PlanningNight(600, 200_000, 600_000, 0, 0).createPlan(), 1);
+    HeadstartConfig config =
+        FUNCTIONS.with("autoscaler.cold_start", "2s").with("autoscaler.max_workers", "20");
+
+    Report report = Simulator.createReport(busy, Trial.ofConfiguredPolicy(config));
+
+    assertThat(report.timeline())
+        .allSatisfy(row -> assertThat(row.capacity()).isGreaterThanOrEqualTo(600_000));
+  }
+
   private static Report simulateNight(HeadstartConfig config) {
     return Simulator.createReport(NIGHT, Trial.ofConfiguredPolicy(config));
   }
