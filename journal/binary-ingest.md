@@ -45,7 +45,7 @@ and 13.4 and 13.7 s (one shard). The parallel conversion was not timed by itself
 | Memory | | 1 KiB can expand to the body limit, so decompressed chunks count against `limits.max_in_flight_size`. |
 
 One case stays open. If a batch was registered in binary, and its successor can reach the cluster only through a proxy that blocks that type, neither format completes it.
-The successor stops and says that its input differs. Nothing is lost or repeated, and it continues once the type passes.
+The successor stops and says that its input differs, or that a proxy rejects the type. Nothing is lost or repeated, and it continues once the type passes.
 
 ## JSON producers
 

@@ -1,5 +1,6 @@
 package dev.headstart.client;
 
+import dev.headstart.core.message.ChunkBodies;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Iterator;
@@ -28,8 +29,8 @@ public record ResumedProducer(Producer producer, long savedLineCount) {
           || !completeBatch(sender, sequence, sequencer, lines)) {
         throw new RequestRejectedException(
             409,
-            "the input differs from the one that this producer has saved, up to its batch from line %d; or the cluster has been recovered or restored since, and may lack some of those lines"
-                .formatted(LineSequencer.countEarlierLines(sequence) + 1));
+            "the input differs from the one that this producer has saved, up to its batch from line %d; or the cluster has been recovered or restored since, and may lack some of those lines; or a proxy now rejects %s, in which that batch was sent"
+                .formatted(LineSequencer.countEarlierLines(sequence) + 1, ChunkBodies.MEDIA_TYPE));
       }
     }
     return new ResumedProducer(Producer.start(sender), sequencer.getSavedLineCount());

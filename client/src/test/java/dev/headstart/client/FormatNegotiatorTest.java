@@ -3,6 +3,7 @@ package dev.headstart.client;
 import static dev.headstart.client.StubBroker.replyWith;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.client.BatchSender.RefusalPolicy;
@@ -15,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FormatNegotiatorTest {
   private static final byte[] LINE = "{\"match\":\"m\",\"text\":\"a\"}\n".getBytes(UTF_8);
@@ -132,6 +135,41 @@ class FormatNegotiatorTest {
       }
 
       assertThat(formats).containsExactly("4 json", first, second, "6 binary");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A broker recognizes a registered batch only in the format that registered it",
+      withExceptions = AssertionError.class)
+  void resumesAfterABinaryBatchBehindAProxyThatNowRejectsChunks() {
+    assertThatCode(this::resumeBehindRejectingProxy).doesNotThrowAnyException();
+  }
+
+  @Test
+  void namesTheProxyAsAPossibleCauseOfAFailedResume() {
+    assertThatThrownBy(this::resumeBehindRejectingProxy)
+        .hasMessageContainingAll("the input differs", "proxy", ChunkBodies.MEDIA_TYPE);
+  }
+
+  /** The producer's only batch has one line, and was saved in binary. */
+  private void resumeBehindRejectingProxy() throws IOException {
+    Reply conflict = replyWith(409, "{\"detail\":\"another body\",\"latest_sequence\":1000}");
+    try (StubBroker broker =
+            new StubBroker(
+                exchange -> {
+                  String type = exchange.getRequestHeaders().getFirst("Content-Type");
+                  if (exchange.getRequestURI().getPath().equals("/v1/timeline")) {
+                    replyWith(200, "{\"id\":\"first\"}").writeTo(exchange);
+                  } else if (ChunkBodies.MEDIA_TYPE.equals(type)) {
+                    replyWith(415, "no").writeTo(exchange);
+                  } else {
+                    conflict.writeTo(exchange);
+                  }
+                });
+        HeadstartClient client = HeadstartClient.connect(StubBroker.createConfig(broker))) {
+      List<byte[]> lines = List.of(Arrays.copyOf(LINE, LINE.length - 1));
+      client.resumeProducer("p", lines.iterator()).producer().close();
     }
   }
 

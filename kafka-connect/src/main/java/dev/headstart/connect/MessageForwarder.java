@@ -4,6 +4,7 @@ import dev.headstart.client.BatchLengths;
 import dev.headstart.client.LatencyBaseline;
 import dev.headstart.client.RequestRejectedException;
 import dev.headstart.connect.PartitionBuffer.Entry;
+import dev.headstart.core.message.ChunkBodies;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -256,8 +257,12 @@ final class MessageForwarder implements TaskThreads.Loop {
       }
     }
     throw new ConnectException(
-        "the records from offset %d differ from the batch that producer %s saved there: the topic was recreated, truncated or compacted, or a transformation changed; check the connector's offsets, and change %s"
-            .formatted(sequence - 1, producerId, HeadstartSinkConnector.PRODUCER_PREFIX));
+        "the records from offset %d differ from the batch that producer %s saved there: the topic was recreated, truncated or compacted, or a transformation changed; check the connector's offsets, and change %s; but if a proxy now rejects %s, only let that type pass, because a new prefix can repeat the batch"
+            .formatted(
+                sequence - 1,
+                producerId,
+                HeadstartSinkConnector.PRODUCER_PREFIX,
+                ChunkBodies.MEDIA_TYPE));
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.headstart.connect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -23,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -43,6 +45,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the task between a model of Connect's transactions and a stub broker with one shard. */
 @Timeout(60)
@@ -64,7 +67,7 @@ class HeadstartSourceTaskTest {
   private volatile long endOffset;
   private volatile boolean hasReusedOffsets;
   private volatile LongPredicate isOtherTenantsOffset = offset -> false;
-  private volatile boolean hasExpiredOffsets;
+  private volatile long earliestOffset;
   private volatile long lastOffsetOfStream = Long.MAX_VALUE;
 
   @BeforeEach
@@ -173,6 +176,30 @@ class HeadstartSourceTaskTest {
   }
 
   @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "Only an aborted transaction stores an offset without a record",
+      withExceptions = AssertionError.class)
+  void restartsAfterRetentionHasRemovedOnlyOtherTenantsRecords() throws InterruptedException {
+    definesTransactions = false;
+    isOtherTenantsOffset = offset -> offset != 2 && offset != 9;
+    endOffset = 7;
+    startTask();
+    pollUntil(() -> hasStoredOffset(3));
+    // With transactions, an idle reader stores its position after 10 s.
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(12);
+    pollUntil(() -> hasStoredOffset(7) || System.nanoTime() - deadlineNs > 0);
+    task.stop();
+    earliestOffset = 5;
+    endOffset = 10;
+
+    startTask();
+
+    assertThatCode(() -> pollUntil(() -> hasStoredOffset(10))).doesNotThrowAnyException();
+    assertThat(listTopicOffsets()).containsExactly(2L, 9L);
+  }
+
+  @Test
   void failsIfLatestCannotBeStored() {
     settings.put("headstart.from", "latest");
     definesTransactions = false;
@@ -214,7 +241,7 @@ class HeadstartSourceTaskTest {
   void namesARemedyForExpiredScoresThatSkipsNoRetainedOne() {
     settings.put("headstart.from", "latest");
     storedOffsets.put(SHARD, Map.of("next_offset", 6L));
-    hasExpiredOffsets = true;
+    earliestOffset = 7;
 
     startTask();
 
@@ -530,7 +557,7 @@ class HeadstartSourceTaskTest {
   /** The record at each offset was received at 1000 plus that offset. */
   private void streamScores(HttpExchange exchange) throws IOException {
     String from = getParameter(exchange, "from");
-    if (hasExpiredOffsets && from.contains(":")) {
+    if (from.contains(":") && Long.parseLong(from.split("[:@]", -1)[1]) < earliestOffset) {
       sendReply(exchange, 410, "{\"detail\":\"expired " + from + "\"}");
       return;
     }

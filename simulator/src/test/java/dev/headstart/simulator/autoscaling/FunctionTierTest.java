@@ -165,7 +165,8 @@ class FunctionTierTest {
   @ParameterizedTest
   @CsvSource({"request, 2s", "request, 60s", "instance, 2s", "instance, 60s"})
   void functionsHoldTheBaseLoadThatMaxWorkersCannot(String billing, String coldStart) {
-    Workload busy = Workload.fromPlan(new PlanningNight(600, 200_000, 600_000, 1, 1).createPlan(), 1);
+    Workload busy =
+        Workload.fromPlan(new PlanningNight(600, 200_000, 600_000, 1, 1).createPlan(), 1);
     HeadstartConfig config =
         FUNCTIONS
             .with("functions.billing", billing)
@@ -180,7 +181,8 @@ class FunctionTierTest {
 
   @Test
   void instancesHoldTheWholeReserveBesideTooFewMachines() {
-    Workload busy = Workload.fromPlan(new PlanningNight(600, 200_000, 600_000, 0, 0).createPlan(), 1);
+    Workload busy =
+        Workload.fromPlan(new PlanningNight(600, 200_000, 600_000, 0, 0).createPlan(), 1);
     HeadstartConfig config =
         FUNCTIONS.with("autoscaler.cold_start", "2s").with("autoscaler.max_workers", "20");
 
