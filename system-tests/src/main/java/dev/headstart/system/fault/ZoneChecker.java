@@ -16,6 +16,9 @@ final class ZoneChecker {
   private static final long POLL_INTERVAL_MS = 1000;
   private static final long TIMEOUT_MS = 2000;
 
+  /** docs/guarantees.md allows this for the noise of measured rates. */
+  private static final double MIN_COVERED_SHARE = 0.975;
+
   /** The time that the readiness may take to report a missing reserve. */
   private static final long MAX_UNREPORTED_MS = 10_000;
 
@@ -73,7 +76,8 @@ final class ZoneChecker {
     boolean isUnreported =
         capacities.getCount() > 0
             && fleet.path("reserve_complete").asBoolean()
-            && capacities.getSum() - capacities.getMax() < fleet.path("planned_peak").asDouble()
+            && capacities.getSum() - capacities.getMax()
+                < MIN_COVERED_SHARE * fleet.path("planned_peak").asDouble()
             && status.at("/readiness/reasons").findValuesAsText("code").stream()
                 .noneMatch(EXPLAINING_REASONS::contains);
     // The time in which a broker gave no answer does not count.
