@@ -35,6 +35,7 @@ Other work kept the 32-core machine at a load average of 100 to 440, so **these 
 | 7, seed 4 | 276,347 | 212,900 | No violation |
 | 6, seed 1, beside two other clusters | 36,495 | Timed out | Output stalled for 107 s, and three final steps timed out. The reserve was 1.4% short. |
 | 3, seed 5, at the same time | 74,177 | Timed out | Output stalled for 108 s, and the final batches timed out. |
+| 6, seed 1 again, beside one other cluster | 150,939 | 61,795 | No violation, but output stalled for 53 s during the upgrade. |
 
 No run lost, repeated or reordered a message, or had a wrong score, correction, series row or count of usage. In the runs that timed out, a restart took up to 100 s instead of about 10 s, so faults that
 were meant to follow each other overlapped. The recorder's own backlog then kept the brokers overloaded. That is the likely cause of the stalls, but it was not proved.
