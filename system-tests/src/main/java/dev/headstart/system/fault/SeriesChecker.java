@@ -10,7 +10,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,7 +99,7 @@ final class SeriesChecker {
 
   /** Checks the first {@code rowCount} rows, which must be all that end by {@code endMs}. */
   synchronized void checkRows(int rowCount, RecordTotals totals, long endMs) {
-    Map<RecordTotals.Key, JsonNode> rowsByKey = new HashMap<>();
+    Map<RecordTotals.Key, JsonNode> rowsByKey = new LinkedHashMap<>();
     for (JsonNode row : rows.subList(0, rowCount)) {
       String value = row.path(grouping.equals(RecordTotals.BY_PLAYER) ? "player" : "tag").asText();
       rowsByKey.put(new RecordTotals.Key(row.path("start_ms").asLong(), match, value), row);
@@ -119,10 +120,14 @@ final class SeriesChecker {
                 Promise.EXACT_SERIES, "expected " + key + " with " + sums + ": " + row);
           }
         });
-    List<Long> startTimes =
-        rows.subList(0, rowCount).stream().map(row -> row.path("start_ms").asLong()).toList();
-    if (!startTimes.equals(startTimes.stream().sorted().toList())) {
-      violations.addViolation(Promise.EXACT_SERIES, match + " is not sorted by start_ms");
+    List<RecordTotals.Key> keys = List.copyOf(rowsByKey.keySet());
+    Comparator<RecordTotals.Key> order =
+        grouping.equals(RecordTotals.BY_PLAYER)
+            ? RecordTotals.Key.ORDER
+            : Comparator.comparingLong(RecordTotals.Key::startMs);
+    if (!keys.equals(keys.stream().sorted(order).toList())) {
+      violations.addViolation(
+          Promise.EXACT_SERIES, "%s by '%s' is not sorted".formatted(match, grouping));
     }
   }
 

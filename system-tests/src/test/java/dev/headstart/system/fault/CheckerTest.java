@@ -2,6 +2,7 @@ package dev.headstart.system.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.headstart.core.Json;
 import java.io.IOException;
@@ -142,6 +143,30 @@ class CheckerTest {
     wrong.addRow(0, row);
     wrong.checkRows(1, totals, 8000);
     assertViolations(Promise.EXACT_SERIES, Promise.FINAL_SERIES);
+  }
+
+  @Test
+  void detectsUnsortedPlayersInAnInterval() throws IOException {
+    List<JsonNode> rows = new ArrayList<>();
+    for (String player : List.of("p1", "p2")) {
+      byte[] line =
+          Json.encode(Map.of("match", "m1", "player", player, "score", 0, "received_ms", 7000));
+      totals.addRecord(OutputRecord.parseLine(line, 0, line.length));
+      rows.add(
+          Json.MAPPER.valueToTree(
+              Map.of("start_ms", 7000, "player", player, "count", 1, "mean_score", 0)));
+    }
+    SeriesChecker sorted = new SeriesChecker("m1", 1000, RecordTotals.BY_PLAYER, violations);
+    sorted.addRow(0, rows.get(0));
+    sorted.addRow(1, rows.get(1));
+    sorted.checkRows(2, totals, 8000);
+    assertViolations();
+
+    SeriesChecker unsorted = new SeriesChecker("m1", 1000, RecordTotals.BY_PLAYER, violations);
+    unsorted.addRow(0, rows.get(1));
+    unsorted.addRow(1, rows.get(0));
+    unsorted.checkRows(2, totals, 8000);
+    assertViolations(Promise.EXACT_SERIES);
   }
 
   @Test
