@@ -3,8 +3,11 @@ package dev.headstart.client;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
+import java.net.URI;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -179,7 +182,7 @@ final class Failover {
   /** Marks {@code endpoint} as suspected, and throws if the retry timeout has passed. */
   void recordFailure(Endpoint endpoint, IOException failure) throws IOException {
     requireOpen();
-    String description = endpoint.getUrl() + ": " + describeFailure(endpoint, failure);
+    String description = endpoint.getUrl() + ": " + describeFailure(endpoint.getUrl(), failure);
     LOG.debug("An attempt failed at {}", description);
     endpoint.recordFailure(System.nanoTime());
     transport.failedAttemptCount.incrementAndGet();
@@ -191,22 +194,36 @@ final class Failover {
     delayRetry(delayMs, description);
   }
 
-  private static String describeFailure(Endpoint endpoint, IOException failure) {
+  static String describeFailure(URI url, IOException failure) {
     if (failure instanceof SSLHandshakeException
         && failure.getCause() instanceof CertificateException) {
-      return "the broker's certificate is not trusted; use this cluster's credentials ("
-          + failure.getMessage()
-          + ")";
+      return describeCertificateRejection(url, failure);
     } else if (failure instanceof UnknownHostException) {
       return "the host name does not resolve";
-    } else if (failure instanceof NoHttpResponseException
-        && endpoint.getUrl().getScheme().equals("http")) {
+    } else if (failure instanceof NoHttpResponseException && url.getScheme().equals("http")) {
       return "the connection closed without a response; a cluster with credentials needs an https URL";
     } else if (failure instanceof SSLException
         && String.valueOf(failure.getMessage()).contains("unrecognized SSL message")) {
       return failure.getMessage() + "; a cluster without credentials needs an http URL";
     }
     return String.valueOf(failure.getMessage());
+  }
+
+  private static String describeCertificateRejection(URI url, IOException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateExpiredException
+          || cause instanceof CertificateNotYetValidException) {
+        return "the broker's certificate is outside its validity period (%s)"
+            .formatted(cause.getMessage());
+      }
+    }
+    String reason = String.valueOf(failure.getMessage());
+    // The JDK has no exception type for a mismatch of the host.
+    return reason.contains("No subject alternative") || reason.contains("No name matching")
+        ? "the broker's certificate does not name the host %s; use a host that it names, or add this one to it"
+            .formatted(url.getHost())
+        : "the broker's certificate is not trusted; use this cluster's credentials (%s)"
+            .formatted(reason);
   }
 
   /**

@@ -13,10 +13,14 @@ import dev.headstart.core.net.Reconnector;
 import dev.headstart.core.net.SocketDialer;
 import dev.headstart.core.net.Transport;
 import dev.headstart.core.security.Credentials;
+import dev.headstart.core.security.KeyPairFiles;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -25,8 +29,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,12 +75,36 @@ class CredentialsGeneratorTest {
     files.checkCertificate(certificate, Instant.now());
     assertThatThrownBy(
             () -> files.checkCertificate(certificate, Instant.now().plus(Duration.ofDays(36_500))))
-        .hasMessageContaining("NotAfter");
+        .hasMessageContaining("NotAfter")
+        .hasMessageNotContaining("not signed by");
 
     new CredentialsGenerator(other).generateCredentials(List.of(HOST));
     Files.write(certificate, Files.readAllBytes(other.resolve("broker/broker.pem")));
     assertThatThrownBy(() -> files.checkCertificate(certificate, Instant.now()))
-        .hasMessageContaining("not signed by");
+        .hasMessageContaining("not signed by")
+        .hasMessageNotContaining("expired");
+  }
+
+  @Test
+  void namesAnUnsupportedKeyAlgorithm() throws Exception {
+    KeyPair pair = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+    X500Name name = new X500Name("CN=localhost");
+    X509CertificateHolder certificate =
+        new JcaX509v3CertificateBuilder(
+                name,
+                BigInteger.ONE,
+                Date.from(Instant.EPOCH),
+                Date.from(Instant.now()),
+                name,
+                pair.getPublic())
+            .build(new JcaContentSignerBuilder("Ed25519").build(pair.getPrivate()));
+    Identity identity = new Identity(certificate, pair.getPrivate());
+    Path certificateFile =
+        Files.writeString(directory.resolve("https.pem"), identity.encodeCertificate());
+    Path keyFile = Files.writeString(directory.resolve("https.key"), identity.encodeKey());
+
+    assertThatThrownBy(() -> KeyPairFiles.read(certificateFile, keyFile))
+        .hasMessageContaining("expected RSA or EC");
   }
 
   @Test

@@ -13,7 +13,9 @@ import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -129,20 +131,27 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
     close();
   }
 
-  private static String describeFailure(Throwable failure) {
+  static String describeFailure(Throwable failure) {
     if (failure.getCause() instanceof NotSslRecordException) {
       return "the peer does not use TLS; set its security.credentials_directory";
     } else if (failure instanceof CertificateException) {
       return "the peer's certificate is outside its validity period (" + failure.getMessage() + ")";
-    } else if (failure.getCause() instanceof SSLHandshakeException handshake) {
-      // A handshake also fails when a slow peer aborts it, which says nothing about credentials.
-      String reason = String.valueOf(handshake.getMessage());
-      return handshake.getCause() instanceof CertificateException || reason.contains("certificate")
-          ? "a certificate was rejected; both nodes need credentials from the same authority, and"
-              + " the broker certificate must name the broker's host ("
-              + reason
-              + ")"
-          : "the TLS handshake did not complete (" + reason + ")";
+    } else if (failure.getCause() instanceof SSLException tlsFailure) {
+      // BoringSSL has the trust manager's reason only in the cause. It names alerts in upper case,
+      // and a TLS 1.3 client receives the server's alert after its own handshake has ended.
+      Throwable origin =
+          tlsFailure.getCause() instanceof CertificateException rejection ? rejection : tlsFailure;
+      String reason = String.valueOf(origin.getMessage());
+      if (origin instanceof CertificateException
+          || reason.toLowerCase(Locale.ROOT).contains("certificate")) {
+        return "a certificate was rejected; both nodes need unexpired credentials from the same"
+            + " authority, and the broker certificate must name the broker's host ("
+            + reason
+            + ")";
+      } else if (tlsFailure instanceof SSLHandshakeException) {
+        // A handshake also fails when a slow peer aborts it, which says nothing about credentials.
+        return "the TLS handshake did not complete (" + reason + ")";
+      }
     }
     return failure.toString();
   }

@@ -6,7 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertPathValidator;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
@@ -106,11 +109,15 @@ public record Credentials(Path directory) {
                 CertificateFactory.getInstance("X.509").generateCertPath(List.of(certificate)),
                 parameters);
       }
-    } catch (GeneralSecurityException e) {
+    } catch (CertificateExpiredException | CertificateNotYetValidException e) {
       throw new InvalidInputException(
-          "%s is expired, not yet valid, or not signed by %s: %s"
-              .formatted(file, getAuthorityCertificate(), e.getMessage()),
+          "%s is expired or not yet valid: %s".formatted(file, e.getMessage()), e);
+    } catch (CertPathValidatorException e) {
+      throw new InvalidInputException(
+          "%s is not signed by %s: %s".formatted(file, getAuthorityCertificate(), e.getMessage()),
           e);
+    } catch (GeneralSecurityException e) {
+      throw new InvalidInputException("cannot check %s: %s".formatted(file, e.getMessage()), e);
     }
   }
 

@@ -42,7 +42,9 @@ public record KeyPairFiles(PrivateKey key, X509Certificate[] chain) {
               switch (algorithm) {
                 case "EC" -> "SHA256withECDSA";
                 case "RSA" -> "SHA256withRSA";
-                default -> algorithm;
+                default ->
+                    throw new GeneralSecurityException(
+                        "the key algorithm is " + algorithm + ", expected RSA or EC");
               });
       signature.initSign(key);
       byte[] proof = signature.sign();
