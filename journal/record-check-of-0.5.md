@@ -25,7 +25,7 @@ Two of these bugs are planted in real brokers, and the others in records. Three 
 
 The random runs used `generate SEED --all-features`, with TLS, six agents and three zones, at 200 to 4,500 messages/s. Each has a rolling upgrade, kills, pauses, lost unsynced writes, one empty or old disk,
 partitions of brokers and zones, and the loss of a zone. The previous release was the current code without cluster version 4.
-Other work kept the 32-core machine at a load average of 100 to 440, so **these runs say nothing about deadlines**.
+Other work kept the 32-core machine at a load average of 45 to 440, so **these runs say nothing about deadlines**.
 
 | Brokers, seed | Acknowledged messages | In the restored cluster | Result |
 |---|---|---|---|
@@ -36,6 +36,7 @@ Other work kept the 32-core machine at a load average of 100 to 440, so **these 
 | 6, seed 1, beside two other clusters | 36,495 | Timed out | Output stalled for 107 s, and three final steps timed out. The reserve was 1.4% short. |
 | 3, seed 5, at the same time | 74,177 | Timed out | Output stalled for 108 s, and the final batches timed out. |
 | 6, seed 1 again, beside one other cluster | 150,939 | 61,795 | No violation, but output stalled for 53 s during the upgrade. |
+| 6, seed 1, by the commands of the guarantees, with one release, at a load average under 100 | 312,316 | 176,995 | No violation |
 
 No run lost, repeated or reordered a message, or had a wrong score, correction, series row or count of usage. In the runs that timed out, a restart took up to 100 s instead of about 10 s, so faults that
 were meant to follow each other overlapped. The recorder's own backlog then kept the brokers overloaded. That is the likely cause of the stalls, but it was not proved.
