@@ -23,7 +23,7 @@ These four do not pass:
 
 | Script | Cause |
 |---|---|
-| `refused_batches_of_new_matches_stall_producers` | It is [slower than in 0.4](#batches-with-235000-new-matches), and not fixed. |
+| `refused_batches_of_new_matches_stall_producers` | It is [slower than in 0.4](#batches-with-235000-new-matches), and not fixed. It was inconclusive once and failed all four runs on the busy machine. It counts as failed, although it passed one run on an idle machine. |
 | `new_producers_fill_match_limit` | This is the [known issue](../docs/known-issues.md) of a client that keeps changing its producer id. The first run timed out, and the second used 0.4's limits. |
 | `heap_exhaustion_exits_with_3` | The script is outdated, because that exit status is documented. |
 | `superseded_process_joins_recovery` | The script is outdated, and tested nothing: it patches lines of `CoreSimulation` that no longer exist. |
@@ -64,6 +64,8 @@ in each round, and fails if the median exceeds 2 s. The two releases ran alterna
 | 1 | 3.57, 4.27 and 2.28 s | 1.96, 1.34 and 2.65 s |
 | 2 | 5.12, 4.74 and 5.13 s | 5.49, 3.81 and 3.99 s |
 | 3 | 2.89, 4.45 and 2.22 s | 1.65, 2.45 and 1.36 s |
+| 4 | 2.47, 2.15 and 0.93 s | 1.54, 1.17 and 0.85 s |
+| Alone on an idle machine | 2.60, 1.65 and 0.85 s, which passes | Not run |
 
 | CPU time of the three brokers in pair 3 | 0.5 | 0.4 |
 |---|---|---|
@@ -76,7 +78,7 @@ Both releases parse and sample a batch on one of the broker's four HTTP threads,
 In a profile of 0.5, `SamplingGate.sampleBatch` was 57% of those threads' time.
 
 The clear difference is the controller. A broker now reports up to 2,048 matches instead of 64, and the forecaster keeps updating each of the junk matches. On a busy machine that
-takes CPU from the HTTP threads. Whether it explains the longer waits was not tested, nor whether 0.5 passes on an idle machine.
+takes CPU from the HTTP threads. Whether it explains the longer waits was not tested.
 
 The first guess was that the names of all refused matches now go through the shard's log. That is wrong: a refusal holds about 4,096. Possible fixes are to parse large bodies
 on other threads, and to forget a match that has had only one message.
@@ -93,7 +95,7 @@ Most scenarios after the first six had a higher priority than the scripts.
 | `upgrade`, from 0.4 | `FINAL_SERIES` and `PROGRESS` | Passed, with the corrected comparison of rows |
 | `broker-disks` | No violation; 4 of 12 windows missed | No violation. Two windows were 97% and 92% on time. |
 | `limits` | No violation; 8 of 15 windows missed | Passed |
-| `steepest-burst/kill` | A clean audit; the burst was 94% on time | A clean audit, and the burst held. The first minute missed, because the load began before any worker was hot. |
+| `steepest-burst/kill` | A clean audit; the burst was 94% on time | A clean audit, and the burst held. The first minute missed, because the load began before any worker was hot. A third run passed. |
 | `partial-failures` | No violation. All was on time, but a move stalled for 297 ms (limit 250), and a leader without workers for 1,017 ms (limit 1,000, a known issue). | Not run |
 | `rolling-restart`, without a previous release | No violation; 57% on time | Not run |
 
@@ -148,8 +150,8 @@ Each clone ran under `taskset` on two cores, which other work also used. Maven's
 | Commit | Build | `bin/headstart demo` | `mvn verify` |
 |---|---|---|---|
 | b71c4fac | 68 s | 309 s; a clean audit, but 0 of 3 windows held | Passed in 27 min, with 29 min of CPU time |
-| 47f85b7a | 47 s | 272 s; a clean audit, but the first minute was only 96.9% on time | Not finished |
+| 47f85b7a | 47 s | 272 s; a clean audit, but the first minute was only 96.9% on time | Passed in 22 min, with 27 min of CPU time |
 | 56ad3372, with a raised priority | 34 s | 262 s; passed | Not run |
 
-The release archive of b71c4fac ran outside the checkout: `local` became ready, scored the README's message, and served its series and the dashboard. It contains no journal,
-so 42 links in its documents lead nowhere.
+The release archives of b71c4fac and 47f85b7a ran outside the checkout: `local` became ready, scored the README's message, and served its series and the dashboard. They contain no journal,
+so 42 links in the documents of the first lead nowhere.
