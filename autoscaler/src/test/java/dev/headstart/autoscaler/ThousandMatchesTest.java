@@ -87,6 +87,25 @@ class ThousandMatchesTest {
   }
 
   @Test
+  void batchesWithANewMatchOnEveryLineAddOnlyTheOverflowEntry() {
+    addMatches(3, 100);
+    runSeconds(5);
+
+    for (int batchIndex = 0; batchIndex < 6; batchIndex++) {
+      for (int line = 0; line < 20_000; line++) {
+        samplers.get(batchIndex % 3).offerUnsampled("room" + batchIndex + "-" + line, 1);
+      }
+      runSeconds(1);
+    }
+
+    List<MatchForecast> matches = runSeconds(1).matches();
+    assertThat(matches.size()).isEqualTo(4);
+    assertThat(matches)
+        .extracting(MatchForecast::match)
+        .containsExactlyInAnyOrder("m0", "m1", "m2", TrafficSampler.OVERFLOW_MATCH);
+  }
+
+  @Test
   void aGoalOfAnUnknownIdAmongManyMatchesIsHedgedForTheLargestCandidate() {
     addMatches(20, 1000);
     runSeconds(10);

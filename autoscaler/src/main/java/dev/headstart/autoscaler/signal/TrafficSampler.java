@@ -89,7 +89,9 @@ public final class TrafficSampler {
     TextReservoir overflow = drained.remove(OVERFLOW_MATCH);
     double overflowCount = overflow == null ? 0 : overflow.getMessageCount();
     Map<String, Integer> sampleCounts =
-        allocateSamples(ranking.selectLargest(drained, interval.tenants(), durationMs), drained);
+        allocateSamples(
+            ranking.selectLargest(selectCandidates(drained), interval.tenants(), durationMs),
+            drained);
     List<MatchDigest> matches = new ArrayList<>();
     for (Map.Entry<String, TextReservoir> entry : drained.entrySet()) {
       String match = entry.getKey();
@@ -108,6 +110,25 @@ public final class TrafficSampler {
       matches.add(new MatchDigest(OVERFLOW_MATCH, overflowCount, List.of()));
     }
     return new TrafficDigest(brokerId, durationMs, matches, interval.countsByTenant());
+  }
+
+  /**
+   * Returns the reservoirs to rank. If {@code drained} has reached the limit on candidates, as with
+   * a new {@code match} on every line of a batch, one message does not make a match a candidate.
+   * The controller would forecast each such match until its idle timeout.
+   */
+  private Map<String, TextReservoir> selectCandidates(Map<String, TextReservoir> drained) {
+    if (drained.size() < MatchRanking.MAX_CANDIDATE_COUNT) {
+      return drained;
+    }
+    Map<String, TextReservoir> candidates = new LinkedHashMap<>();
+    drained.forEach(
+        (match, reservoir) -> {
+          if (reservoir.getMessageCount() > 1 || ranking.isSelected(match)) {
+            candidates.put(match, reservoir);
+          }
+        });
+    return candidates;
   }
 
   /** Returns the most samples for each of the {@code ranked} matches that has traffic. */

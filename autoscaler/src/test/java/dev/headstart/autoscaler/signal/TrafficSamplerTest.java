@@ -1,6 +1,7 @@
 package dev.headstart.autoscaler.signal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.headstart.core.Json;
@@ -63,6 +64,33 @@ class TrafficSamplerTest {
         .filteredOn(match -> match.match().equals("large"))
         .singleElement()
         .satisfies(match -> assertThat(match.samples()).hasSize(40));
+  }
+
+  @Test
+  void combinesOnlyTheNewSingleMessageMatchesOfAnIntervalWithTooManyCandidates() {
+    TrafficSampler sampler = new TrafficSampler("b1");
+    offerText(sampler, "sparse", "watching", 1);
+    sampler.drain(250);
+
+    offerText(sampler, "new", "watching", 2);
+    for (int index = 0; index < 20_000; index++) {
+      offerText(sampler, "room" + index, "a", 1);
+    }
+    offerText(sampler, "sparse", "watching", 1);
+    List<MatchDigest> matches = sampler.drain(250).matches();
+
+    assertThat(matches.size()).isEqualTo(3);
+    assertThat(matches)
+        .extracting(MatchDigest::match, MatchDigest::messageCount)
+        .containsExactlyInAnyOrder(
+            tuple("new", 2.0),
+            tuple("sparse", 1.0),
+            tuple(TrafficSampler.OVERFLOW_MATCH, 20_000.0));
+
+    offerText(sampler, "room0", "a", 1);
+    assertThat(sampler.drain(250).matches())
+        .extracting(MatchDigest::match)
+        .containsExactly("room0");
   }
 
   @Test
