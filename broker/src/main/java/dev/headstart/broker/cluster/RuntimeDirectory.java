@@ -10,6 +10,7 @@ import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.NodeConfig;
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.io.FileTrees;
+import dev.headstart.core.io.UserFiles;
 import dev.headstart.replication.FileEraser;
 import dev.headstart.replication.StateFiles;
 import java.io.IOException;
@@ -74,7 +75,8 @@ final class RuntimeDirectory implements AutoCloseable {
           root, config.dataDirectory().toAbsolutePath().normalize(), brokerId, tableBytes);
     } catch (IOException | UnsupportedOperationException e) {
       if (config.runtimeDirectory().isPresent()) {
-        throw new InvalidInputException("cannot use node.runtime_directory: " + e, e);
+        throw new InvalidInputException(
+            "cannot use node.runtime_directory: " + UserFiles.describeCause(e), e);
       }
       LOG.warn(
           "After a crash, this broker will wait for all other replicas. Set node.runtime_directory to a tmpfs directory: {}",

@@ -88,6 +88,7 @@ class RuntimeDirectoryTest {
     assumeFalse(Files.getFileStore(dataDirectory).type().equals("tmpfs"));
     assertThatThrownBy(() -> openDirectory(dataDirectory, dataDirectory))
         .isInstanceOf(InvalidInputException.class)
+        .hasMessageStartingWith("cannot use node.runtime_directory: " + dataDirectory + " is on")
         .hasMessageContaining("expected tmpfs");
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.headstart.broker.backup.BackupCut;
 import dev.headstart.cli.client.ClientOptions;
+import dev.headstart.cli.common.Counts;
 import dev.headstart.client.ClientConfig;
 import dev.headstart.client.RequestRejectedException;
 import dev.headstart.core.InvalidInputException;
@@ -52,10 +53,10 @@ public final class BackupCommand implements Callable<Integer> {
           new BackupDownload(brokers, directory, config.retryTimeout())
               .takeBackup(cut -> previous.ifPresent(stored -> checkSameCluster(stored, cut)));
       System.out.printf(
-          "Saved the backup of %s in %s: %s shards, %s, of which %s were fetched.%n",
+          "Saved the backup of %s in %s: %s, %s, of which %s were fetched.%n",
           Instant.ofEpochMilli(result.cut().timeMs()),
           directory,
-          result.cut().shardCount(),
+          Counts.formatCount(result.cut().shardCount(), "shard"),
           TransferProgress.formatBytes(result.totalBytes()),
           TransferProgress.formatBytes(Math.min(result.totalBytes(), result.fetchedBytes())));
       return 0;

@@ -4,6 +4,7 @@ import dev.headstart.broker.backup.BackupCut;
 import dev.headstart.broker.control.SavedSettings;
 import dev.headstart.cli.backup.BackupDirectory.GroupFile;
 import dev.headstart.cli.client.ClientOptions;
+import dev.headstart.cli.common.Counts;
 import dev.headstart.client.ClientConfig;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.RequestRejectedException;
@@ -51,10 +52,10 @@ public final class RestoreCommand implements Callable<Integer> {
     List<GroupFile> files = verified.files();
     SavedSettings settings = readSettings(directory, cut);
     String description =
-        "the backup of %s, with %s shards and %s"
+        "the backup of %s, with %s and %s"
             .formatted(
                 Instant.ofEpochMilli(cut.timeMs()),
-                cut.shardCount(),
+                Counts.formatCount(cut.shardCount(), "shard"),
                 TransferProgress.formatBytes(TransferProgress.sumBytes(files)));
     if (verifiesOnly) {
       System.out.println("Verified " + description + ".");

@@ -3,6 +3,7 @@ package dev.headstart.cli.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.headstart.cli.common.Counts;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.Producer;
 import dev.headstart.client.RequestRejectedException;
@@ -199,8 +200,8 @@ public final class ProduceCommand implements Callable<Integer> {
         .getOut()
         .println(
             "Saved "
-                + countSavedMessages(producer.getProgress())
-                + " messages from "
+                + Counts.formatCount(countSavedMessages(producer.getProgress()), "message")
+                + " from "
                 + getInputName()
                 + ".");
   }
@@ -250,8 +251,7 @@ public final class ProduceCommand implements Callable<Integer> {
     long nextLine = getNextLine(progress);
     String saved =
         "Saved "
-            + countSavedMessages(progress)
-            + " messages"
+            + Counts.formatCount(countSavedMessages(progress), "message")
             + (nextLine == firstLine
                 ? "."
                 : " (lines " + firstLine + " to " + (nextLine - 1) + ").");

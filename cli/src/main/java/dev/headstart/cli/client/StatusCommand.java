@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.headstart.cli.common.Counts;
 import dev.headstart.core.Json;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.FunctionStatus;
@@ -135,17 +136,19 @@ public final class StatusCommand implements Callable<Integer> {
     ClusterStatus.Workers workers = status.workers();
     printRow(
         "Workers",
-        "%d hot, %d starting, %d warm; %d slots on %d agents"
+        "%d hot, %d starting, %d warm; %s on %s"
             .formatted(
                 workers.hot(),
                 workers.starting(),
                 workers.warm(),
-                status.fleet().slots(),
-                status.fleet().agents()));
+                Counts.formatCount(status.fleet().slots(), "slot"),
+                Counts.formatCount(status.fleet().agents(), "agent")));
     status
         .load()
         .models()
-        .forEach((model, count) -> printRow("Model", model + " on " + count + " hot workers"));
+        .forEach(
+            (model, count) ->
+                printRow("Model", model + " on " + Counts.formatCount(count, "hot worker")));
     for (TierStatus tier : status.fleet().tiers()) {
       printRow(
           "Warm tier",

@@ -204,9 +204,9 @@ public final class SettingsCommand {
 
   private void printSettings(SettingsStatus settings) {
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
-    output.println("ceiling    " + new Rate(settings.ceiling()));
+    output.println("ceiling      " + new Rate(settings.ceiling()));
     output.println(
-        "retention  "
+        "retention    "
             + (settings.retentionMs() == null
                 ? "unknown"
                 : Duration.ofMillis(settings.retentionMs())
@@ -214,13 +214,13 @@ public final class SettingsCommand {
                     .substring("PT".length())
                     .toLowerCase(Locale.ROOT)));
     output.println(
-        "pin        "
+        "pin          "
             + (settings.pin() == null
                 ? "none"
                 : settings.pin().workers() + " workers until " + settings.pin().until()));
-    output.println("calibration " + (settings.calibration() == null ? "none" : "applied"));
+    output.println("calibration  " + (settings.calibration() == null ? "none" : "applied"));
     output.print(Objects.requireNonNullElse(settings.calibration(), "").indent(2));
-    output.println("fixtures   " + settings.fixtures().size());
+    output.println("fixtures     " + settings.fixtures().size());
     for (SettingsStatus.Fixture fixture : settings.fixtures()) {
       output.println(
           "  "
@@ -234,7 +234,7 @@ public final class SettingsCommand {
               + new String(Json.encode(fixture.match()), StandardCharsets.UTF_8));
     }
     if (!settings.tenants().isEmpty()) {
-      output.println("tenants    " + settings.tenants().getSection().size());
+      output.println("tenants      " + settings.tenants().getSection().size());
     }
     settings
         .tenants()

@@ -144,7 +144,7 @@ class ProduceCommandTest {
   void fromLinePassesALineThatIsTooLong() throws IOException {
     Files.write(file, List.of("x".repeat(2 << 20), "valid"));
     assertThat(runProduce(2)).contains("line 1: longer than 1 MiB", "--from-line 1.");
-    assertThat(runProduce(0, "--from-line=2")).contains("Saved 1 messages");
+    assertThat(runProduce(0, "--from-line=2")).contains("Saved 1 message from");
     assertThat(savedLines).containsExactly("valid");
   }
 

@@ -33,7 +33,8 @@ public final class UserFiles {
     return new InvalidInputException("cannot read " + file + ": " + describeCause(cause), cause);
   }
 
-  private static String describeCause(IOException cause) {
+  /** Returns the reason for a failed file operation, without the name of the exception class. */
+  public static String describeCause(Exception cause) {
     if (cause instanceof NoSuchFileException) {
       return "no such file";
     } else if (cause instanceof AccessDeniedException) {

@@ -50,12 +50,13 @@ class SettingsCommandsTest {
 
     cluster.getNodes().getBrokers().forEach(NodeProcess::kill);
     cluster.startStoppedNodes();
-    waitForSettings("ceiling    2,000/s", "retention  1h30m", "3 workers until", kickoff);
+    waitForSettings("ceiling      2,000/s", "retention    1h30m", "3 workers until", kickoff);
 
     for (String setting : new String[] {"pin", "ceiling", "retention", "schedule"}) {
       runSettings(0, "reset", setting);
     }
-    waitForSettings("ceiling    3,800/s", "retention  24h", "pin        none", "fixtures   0");
+    waitForSettings(
+        "ceiling      3,800/s", "retention    24h", "pin          none", "fixtures     0");
     cluster.waitForStatus(
         "the configured values apply",
         status -> status.workers().hot() == 1 && status.ceiling() == 3800);
@@ -74,7 +75,7 @@ class SettingsCommandsTest {
         .contains("min_workers: 2")
         .doesNotContain("max_workers", "worker_rate", "cold_start");
     cluster.waitForStatus("two workers are hot", status -> status.workers().hot() == 2);
-    assertThat(runSettings(0, "reset", "calibration")).contains("calibration none");
+    assertThat(runSettings(0, "reset", "calibration")).contains("calibration  none");
     cluster.waitForStatus("one worker is hot", status -> status.workers().hot() == 1);
 
     runSettings(0, "reset", "learned");
@@ -89,7 +90,7 @@ class SettingsCommandsTest {
     assertThat(runSettings(2, "ceiling", "0/s")).contains("ceiling", "must");
     assertThat(runSettings(2, "retention", "10ms")).contains("retention", "must");
     assertThat(runSettings(2, "pin", "2", "--for=25h")).contains("duration", "must");
-    waitForSettings("ceiling    3,800/s", "retention  24h", "pin        none");
+    waitForSettings("ceiling      3,800/s", "retention    24h", "pin          none");
   }
 
   private static void waitForSettings(String... expectedTexts) throws Exception {
