@@ -1,7 +1,7 @@
 # Regressions and compatibility of release 0.5
 
 An independent tester (a model) reran the scripts that reproduce earlier bugs and the [fault scenarios](../system-tests/scenarios), and upgraded real data of every release.
-The build was 1bc38e69. No run showed a lost, repeated or wrong record, except for two faults of the checker, which are described below. One slowdown against 0.4 remains.
+The build was 1bc38e69. No run showed a lost, repeated or wrong record, except for two faults of the checker, which are described below. One slowdown against 0.4 was found, and is partly fixed.
 
 All runs shared about 11 cores of a busy 32-core machine, at load averages of 50 to 460. Six scripts and two scenarios at once was too many: most first failures were
 missed deadlines that passed with fewer runs beside them. A pass under that load is evidence, and a miss is not.
@@ -23,7 +23,7 @@ These four do not pass:
 
 | Script | Cause |
 |---|---|
-| `refused_batches_of_new_matches_stall_producers` | It is [slower than in 0.4](#batches-with-235000-new-matches), and not fixed. It was inconclusive once and failed all four runs on the busy machine. It counts as failed, although it passed one run on an idle machine. |
+| `refused_batches_of_new_matches_stall_producers` | It was [slower than in 0.4](#batches-with-235000-new-matches), and still fails after a partial fix. It was inconclusive once and failed all four runs on the busy machine. It counts as failed, although it passed one run on an idle machine. |
 | `new_producers_fill_match_limit` | This is the [known issue](../docs/known-issues.md) of a client that keeps changing its producer id. The first run timed out, and the second used 0.4's limits. |
 | `heap_exhaustion_exits_with_3` | The script is outdated, because that exit status is documented. |
 | `superseded_process_joins_recovery` | The script is outdated, and tested nothing: it patches lines of `CoreSimulation` that no longer exist. |
@@ -78,10 +78,23 @@ Both releases parse and sample a batch on one of the broker's four HTTP threads,
 In a profile of 0.5, `SamplingGate.sampleBatch` was 57% of those threads' time.
 
 The clear difference is the controller. A broker now reports up to 2,048 matches instead of 64, and the forecaster keeps updating each of the junk matches. On a busy machine that
-takes CPU from the HTTP threads. Whether it explains the longer waits was not tested.
+takes CPU from the HTTP threads. A heap histogram of one broker showed 8,192 match forecasters, which is the limit. Every broker runs the forecaster, and keeps an idle match for two minutes.
 
-The first guess was that the names of all refused matches now go through the shard's log. That is wrong: a refusal holds about 4,096. Possible fixes are to parse large bodies
-on other threads, and to forget a match that has had only one message.
+The first guess was that the names of all refused matches now go through the shard's log. That is wrong: a refusal holds about 4,096.
+
+The fix is in `TrafficSampler`. In an interval with at least 8,192 matches, a match with one message that is not already reported separately counts only as `(other matches)`.
+The total demand is the same, and an interval with fewer matches is handled as before. Forgetting single-message matches in the controller was rejected without a trial, because that would also forget real sparse matches.
+
+The builds before and after the fix ran alternately on four shared cores, at load averages of about 60 to 280. CPU times are sums over the three brokers, from their start. Release 0.4 did not run again.
+
+| Pair | Controller CPU before | After | Forecasters before | After | Waits before | After |
+|---|---|---|---|---|---|---|
+| 1 | 26.1 s | 6.6 s | 8,192 | 2,049 | 6.57, 5.93 and 3.51 s | 5.56, 4.01 and 2.61 s |
+| 2 | 26.2 s | 12.9 s | 8,192 | 4,094 | 7.50, 4.64 and 3.51 s | 5.28, 4.30 and 3.37 s |
+| 3 | 25.3 s | 4.6 s | 8,192 | 2,049 | 7.09, 5.07 and 3.03 s | 6.17, 3.85 and 2.38 s |
+
+The script failed all six runs. The HTTP threads still use about 26 s, so the remaining fix is to parse and sample large bodies on other threads.
+The remaining forecasters probably come from intervals that hold only the first or last few thousand lines of a batch, which look like a night with many real matches.
 
 ## Scenarios
 
