@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.headstart.broker.backup.BackupCut;
 import dev.headstart.cli.client.ClientOptions;
-import dev.headstart.cli.common.Counts;
+import dev.headstart.cli.common.CountFormatter;
 import dev.headstart.client.ClientConfig;
 import dev.headstart.client.RequestRejectedException;
 import dev.headstart.core.InvalidInputException;
@@ -56,7 +56,7 @@ public final class BackupCommand implements Callable<Integer> {
           "Saved the backup of %s in %s: %s, %s, of which %s were fetched.%n",
           Instant.ofEpochMilli(result.cut().timeMs()),
           directory,
-          Counts.formatCount(result.cut().shardCount(), "shard"),
+          CountFormatter.formatCount(result.cut().shardCount(), "shard"),
           TransferProgress.formatBytes(result.totalBytes()),
           TransferProgress.formatBytes(Math.min(result.totalBytes(), result.fetchedBytes())));
       return 0;

@@ -4,7 +4,7 @@ import dev.headstart.broker.backup.BackupCut;
 import dev.headstart.broker.control.SavedSettings;
 import dev.headstart.cli.backup.BackupDirectory.GroupFile;
 import dev.headstart.cli.client.ClientOptions;
-import dev.headstart.cli.common.Counts;
+import dev.headstart.cli.common.CountFormatter;
 import dev.headstart.client.ClientConfig;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.RequestRejectedException;
@@ -55,7 +55,7 @@ public final class RestoreCommand implements Callable<Integer> {
         "the backup of %s, with %s and %s"
             .formatted(
                 Instant.ofEpochMilli(cut.timeMs()),
-                Counts.formatCount(cut.shardCount(), "shard"),
+                CountFormatter.formatCount(cut.shardCount(), "shard"),
                 TransferProgress.formatBytes(TransferProgress.sumBytes(files)));
     if (verifiesOnly) {
       System.out.println("Verified " + description + ".");

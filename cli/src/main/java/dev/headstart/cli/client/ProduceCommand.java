@@ -3,7 +3,7 @@ package dev.headstart.cli.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.headstart.cli.common.Counts;
+import dev.headstart.cli.common.CountFormatter;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.Producer;
 import dev.headstart.client.RequestRejectedException;
@@ -200,7 +200,7 @@ public final class ProduceCommand implements Callable<Integer> {
         .getOut()
         .println(
             "Saved "
-                + Counts.formatCount(countSavedMessages(producer.getProgress()), "message")
+                + CountFormatter.formatCount(countSavedMessages(producer.getProgress()), "message")
                 + " from "
                 + getInputName()
                 + ".");
@@ -251,7 +251,7 @@ public final class ProduceCommand implements Callable<Integer> {
     long nextLine = getNextLine(progress);
     String saved =
         "Saved "
-            + Counts.formatCount(countSavedMessages(progress), "message")
+            + CountFormatter.formatCount(countSavedMessages(progress), "message")
             + (nextLine == firstLine
                 ? "."
                 : " (lines " + firstLine + " to " + (nextLine - 1) + ").");

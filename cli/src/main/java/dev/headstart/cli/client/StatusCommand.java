@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.headstart.cli.common.Counts;
+import dev.headstart.cli.common.CountFormatter;
 import dev.headstart.core.Json;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.FunctionStatus;
@@ -141,14 +141,15 @@ public final class StatusCommand implements Callable<Integer> {
                 workers.hot(),
                 workers.starting(),
                 workers.warm(),
-                Counts.formatCount(status.fleet().slots(), "slot"),
-                Counts.formatCount(status.fleet().agents(), "agent")));
+                CountFormatter.formatCount(status.fleet().slots(), "slot"),
+                CountFormatter.formatCount(status.fleet().agents(), "agent")));
     status
         .load()
         .models()
         .forEach(
             (model, count) ->
-                printRow("Model", model + " on " + Counts.formatCount(count, "hot worker")));
+                printRow(
+                    "Model", model + " on " + CountFormatter.formatCount(count, "hot worker")));
     for (TierStatus tier : status.fleet().tiers()) {
       printRow(
           "Warm tier",
