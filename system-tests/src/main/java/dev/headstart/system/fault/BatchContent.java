@@ -60,7 +60,7 @@ record BatchContent(
         draw < burstShare * HOT_KEY_SHARE
             ? HOT_KEY
             : (sequence * 7 + index) % (draw < burstShare ? PLAYER_COUNT : KEY_COUNT);
-    return format.sender() == Tenant.DEFAULT
+    return format.sender() == RecordedTenant.DEFAULT
         ? key
         : MATCHES.indexOf(format.sender().getMatch()) * PLAYER_COUNT + key % PLAYER_COUNT;
   }

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Set;
 
 /** How a batch is sent, and whether its messages have tags. */
-record BatchFormat(Route route, boolean binary, boolean tagged, Tenant sender) {
+record BatchFormat(Route route, boolean binary, boolean tagged, RecordedTenant sender) {
   static final BatchFormat NUMBERED_JSON =
-      new BatchFormat(Route.NUMBERED, false, false, Tenant.DEFAULT);
+      new BatchFormat(Route.NUMBERED, false, false, RecordedTenant.DEFAULT);
 
   /** The length is coprime with the other cycles, so every combination occurs. */
   private static final List<Route> ROUTES =
@@ -36,15 +36,17 @@ record BatchFormat(Route route, boolean binary, boolean tagged, Tenant sender) {
         features.contains(Feature.PLAIN) ? ROUTES.get(round % ROUTES.size()) : Route.NUMBERED,
         features.contains(Feature.BINARY) && round % 11 < 6,
         features.contains(Feature.TAGS),
-        options.hasTenantTokens() ? Tenant.ALL.get(sequence % Tenant.ALL.size()) : Tenant.DEFAULT);
+        options.hasTenantTokens()
+            ? RecordedTenant.ALL.get(sequence % RecordedTenant.ALL.size())
+            : RecordedTenant.DEFAULT);
   }
 
   /** A round is a run of sequences with one for each tenant. */
   static int getRound(int sequence) {
-    return sequence / Tenant.ALL.size();
+    return sequence / RecordedTenant.ALL.size();
   }
 
-  BatchFormat withSender(Tenant newSender) {
+  BatchFormat withSender(RecordedTenant newSender) {
     return new BatchFormat(route, binary, tagged, newSender);
   }
 }

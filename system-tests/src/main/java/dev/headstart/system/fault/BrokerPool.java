@@ -54,7 +54,8 @@ final class BrokerPool implements AutoCloseable {
   private final RunClock clock;
   private final AtomicLongArray readyUntilMs;
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-  private final Map<Tenant, Map<String, String>> headersByTenant = new EnumMap<>(Tenant.class);
+  private final Map<RecordedTenant, Map<String, String>> headersByTenant =
+      new EnumMap<>(RecordedTenant.class);
   private final CloseableHttpClient client;
 
   interface LineHandler {
@@ -101,9 +102,9 @@ final class BrokerPool implements AutoCloseable {
               connections.setTlsSocketStrategy(
                   new DefaultClientTlsStrategy(
                       ClientOptions.addCredentials(ClientConfig.of(urls), operator).sslContext()));
-              addToken(Tenant.DEFAULT, operator);
-              for (Tenant tenant :
-                  options.hasTenantTokens() ? Tenant.CONFINED : List.<Tenant>of()) {
+              addToken(RecordedTenant.DEFAULT, operator);
+              for (RecordedTenant tenant :
+                  options.hasTenantTokens() ? RecordedTenant.CONFINED : List.<RecordedTenant>of()) {
                 addToken(tenant, new Credentials(directory.resolve("admin-" + tenant.getName())));
               }
             });
@@ -116,7 +117,7 @@ final class BrokerPool implements AutoCloseable {
   }
 
   /** Returns the headers that authorize {@code tenant}. Requests use the operator's by default. */
-  Map<String, String> getHeaders(Tenant tenant) {
+  Map<String, String> getHeaders(RecordedTenant tenant) {
     return headersByTenant.getOrDefault(tenant, Map.of());
   }
 
@@ -146,7 +147,7 @@ final class BrokerPool implements AutoCloseable {
 
   Response sendRequest(
       int broker, String method, String path, byte @Nullable [] body, long timeoutMs) {
-    return sendRequest(broker, method, path, getHeaders(Tenant.DEFAULT), body, timeoutMs);
+    return sendRequest(broker, method, path, getHeaders(RecordedTenant.DEFAULT), body, timeoutMs);
   }
 
   Response sendRequest(
@@ -182,7 +183,10 @@ final class BrokerPool implements AutoCloseable {
   List<Long> fetchEndOffsets(int broker) {
     HttpUriRequestBase request =
         createGet(
-            broker, Tenant.DEFAULT, "/v1/scores?from=latest&follow=false", FAILOVER_TIMEOUT_MS / 3);
+            broker,
+            RecordedTenant.DEFAULT,
+            "/v1/scores?from=latest&follow=false",
+            FAILOVER_TIMEOUT_MS / 3);
     try {
       return client.execute(
           request,
@@ -200,14 +204,14 @@ final class BrokerPool implements AutoCloseable {
   }
 
   ResponseStream openStream(int broker, String path, long readTimeoutMs) throws IOException {
-    return openStream(broker, Tenant.DEFAULT, path, readTimeoutMs);
+    return openStream(broker, RecordedTenant.DEFAULT, path, readTimeoutMs);
   }
 
   /**
    * Passes each complete, non-empty line of a 200 to {@code handler}. Returns the status, or 0 if
    * the response was cut short.
    */
-  int readLines(int broker, Tenant tenant, String path, LineHandler handler)
+  int readLines(int broker, RecordedTenant tenant, String path, LineHandler handler)
       throws InterruptedException {
     try (ResponseStream stream = openStream(broker, tenant, path, LINE_TIMEOUT_MS)) {
       InputStream input = new BufferedInputStream(stream.body());
@@ -226,20 +230,21 @@ final class BrokerPool implements AutoCloseable {
     }
   }
 
-  private ResponseStream openStream(int broker, Tenant tenant, String path, long readTimeoutMs)
-      throws IOException {
+  private ResponseStream openStream(
+      int broker, RecordedTenant tenant, String path, long readTimeoutMs) throws IOException {
     HttpUriRequestBase request = createGet(broker, tenant, path, readTimeoutMs);
     ClassicHttpResponse response = client.executeOpen(null, request, null);
     return new ResponseStream(
         response.getCode(), response.getEntity().getContent(), request::cancel);
   }
 
-  private void addToken(Tenant tenant, Credentials credentials) {
+  private void addToken(RecordedTenant tenant, Credentials credentials) {
     headersByTenant.put(
         tenant, Map.of("Authorization", "Bearer " + credentials.readToken("admin")));
   }
 
-  private HttpUriRequestBase createGet(int broker, Tenant tenant, String path, long readTimeoutMs) {
+  private HttpUriRequestBase createGet(
+      int broker, RecordedTenant tenant, String path, long readTimeoutMs) {
     HttpUriRequestBase request = new HttpUriRequestBase("GET", urls.get(broker).resolve(path));
     getHeaders(tenant).forEach(request::setHeader);
     request.setConfig(

@@ -27,7 +27,7 @@ final class CorrectionChecker {
   private final Map<Long, OutputRecord> correctionsByOffset = new HashMap<>();
   private final List<Correction> corrections = new ArrayList<>();
 
-  private record Correction(String line, Tenant owner) {}
+  private record Correction(String line, RecordedTenant owner) {}
 
   CorrectionChecker(int shard, Violations violations) {
     this.shard = shard;
@@ -48,7 +48,7 @@ final class CorrectionChecker {
     for (int attemptCount = 0; ; attemptCount++) {
       brokers.readLines(
           brokers.chooseBroker(shard + attemptCount),
-          Tenant.DEFAULT,
+          RecordedTenant.DEFAULT,
           "/v1/corrections?shard=" + shard + "&from=" + position[0],
           line -> {
             long id = Json.MAPPER.readTree(line).path("correction_id").asLong();
@@ -61,7 +61,8 @@ final class CorrectionChecker {
 
   synchronized void addCorrection(byte[] line) throws IOException {
     OutputRecord correction = OutputRecord.parseLine(line, 0, line.length);
-    corrections.add(new Correction(new String(line, UTF_8), Tenant.findOwner(correction.match())));
+    corrections.add(
+        new Correction(new String(line, UTF_8), RecordedTenant.findOwner(correction.match())));
     if (correctionsByOffset.put(correction.offset(), correction) != null) {
       violations.addViolation(Promise.ONE_CORRECTION, "repeated: " + correction);
     }
@@ -93,7 +94,7 @@ final class CorrectionChecker {
   }
 
   /** Reads all corrections again from {@code broker}, with the token of {@code tenant}. */
-  void rereadCorrections(BrokerPool brokers, int broker, Tenant tenant)
+  void rereadCorrections(BrokerPool brokers, int broker, RecordedTenant tenant)
       throws InterruptedException {
     String path = "/v1/corrections?follow=false&from=earliest&shard=" + shard;
     List<String> lines = new ArrayList<>();
@@ -105,15 +106,15 @@ final class CorrectionChecker {
     compareLines(lines, tenant);
   }
 
-  synchronized void compareLines(List<String> lines, Tenant tenant) {
+  synchronized void compareLines(List<String> lines, RecordedTenant tenant) {
     List<String> expected =
         corrections.stream()
-            .filter(correction -> tenant == Tenant.DEFAULT || correction.owner() == tenant)
+            .filter(correction -> tenant == RecordedTenant.DEFAULT || correction.owner() == tenant)
             .map(Correction::line)
             .toList();
     if (!lines.equals(expected)) {
       violations.addViolation(
-          tenant == Tenant.DEFAULT ? Promise.ONE_CORRECTION : Promise.TENANT_ISOLATION,
+          tenant == RecordedTenant.DEFAULT ? Promise.ONE_CORRECTION : Promise.TENANT_ISOLATION,
           "%s read %d corrections of shard %d, expected %d; unexpected: %s"
               .formatted(
                   tenant,

@@ -257,7 +257,7 @@ final class LoadRecorder implements AutoCloseable {
       startTask(() -> checker.followCorrections(brokers));
     }
     if (options.hasTenantTokens()) {
-      for (Tenant tenant : Tenant.CONFINED) {
+      for (RecordedTenant tenant : RecordedTenant.CONFINED) {
         TenantStreamChecker checker = new TenantStreamChecker(tenant, output, violations);
         tenantStreams.add(checker);
         listeners.add(checker::addRecord);
@@ -270,8 +270,8 @@ final class LoadRecorder implements AutoCloseable {
     return firstConsumer;
   }
 
-  private List<Tenant> listReaders() {
-    return options.hasTenantTokens() ? Tenant.ALL : List.of(Tenant.DEFAULT);
+  private List<RecordedTenant> listReaders() {
+    return options.hasTenantTokens() ? RecordedTenant.ALL : List.of(RecordedTenant.DEFAULT);
   }
 
   /** Returns the end of the last attempt whose batch stays without a known outcome. */
@@ -321,7 +321,7 @@ final class LoadRecorder implements AutoCloseable {
     }
     tasks.add(submitTask(() -> clusterHistory.checkBroker(broker, totals)));
     for (CorrectionChecker checker : correctionCheckers) {
-      for (Tenant reader : listReaders()) {
+      for (RecordedTenant reader : listReaders()) {
         tasks.add(submitTask(() -> checker.rereadCorrections(brokers, broker, reader)));
       }
     }

@@ -10,7 +10,7 @@ import java.util.Set;
  * The cluster and the workload of a {@link LoadRecorder}.
  *
  * @param credentialsDirectory the output of {@code headstart credentials}, with an admin token that
- *     is named after each confined {@link Tenant}
+ *     is named after each confined {@link RecordedTenant}
  */
 record RecorderOptions(
     List<URI> urls,

@@ -46,7 +46,7 @@ final class RecordingBatchSender {
     batch.setProducer(producer);
     int sequence = batch.getContent().sequence();
     BatchFormat format = batch.getContent().format();
-    if (format.sender() != Tenant.DEFAULT && sequence % REPEAT_INTERVAL == 3) {
+    if (format.sender() != RecordedTenant.DEFAULT && sequence % REPEAT_INTERVAL == 3) {
       sendUntil(IS_FINAL, batch, Body.FOREIGN);
     }
     int status = sendUntil(anyStatus -> true, batch, Body.MESSAGES);
@@ -115,7 +115,7 @@ final class RecordingBatchSender {
           case CONFLICTING -> new BatchContent(0, BatchContent.KEY_COUNT, 0, "", "", format);
           case FOREIGN ->
               new BatchContent(
-                  0, BatchContent.KEY_COUNT, 0, "", "", format.withSender(Tenant.DEFAULT));
+                  0, BatchContent.KEY_COUNT, 0, "", "", format.withSender(RecordedTenant.DEFAULT));
         };
     Map<String, String> headers = new HashMap<>(brokers.getHeaders(format.sender()));
     if (format.binary()) {
@@ -123,7 +123,8 @@ final class RecordingBatchSender {
     }
     String path;
     if (format.route() == Route.NUMBERED) {
-      long sentSequence = sequence + Tenant.ALL.indexOf(format.sender()) * TENANT_SEQUENCE_STEP;
+      long sentSequence =
+          sequence + RecordedTenant.ALL.indexOf(format.sender()) * TENANT_SEQUENCE_STEP;
       // A broker that has not yet applied the sequence would count a conflicting body as demand.
       String query = body == Body.CONFLICTING ? "?reported=true" : "";
       path = "/v1/producers/" + batch.getProducer() + "/batches/" + sentSequence + query;

@@ -10,13 +10,13 @@ import java.util.concurrent.atomic.AtomicLong;
 final class TenantStreamChecker {
   private static final long RETRY_DELAY_MS = 50;
 
-  private final Tenant tenant;
+  private final RecordedTenant tenant;
   private final ShardOutput output;
   private final Violations violations;
   private final BitSet ownedIndexes = new BitSet();
   private final AtomicLong nextOffset = new AtomicLong();
 
-  TenantStreamChecker(Tenant tenant, ShardOutput output, Violations violations) {
+  TenantStreamChecker(RecordedTenant tenant, ShardOutput output, Violations violations) {
     this.tenant = tenant;
     this.output = output;
     this.violations = violations;
@@ -24,7 +24,7 @@ final class TenantStreamChecker {
 
   /** Observes a record of the operator's stream. */
   synchronized void addRecord(OutputRecord record) {
-    if (Tenant.findOwner(record.match()) == tenant) {
+    if (RecordedTenant.findOwner(record.match()) == tenant) {
       ownedIndexes.set((int) output.getRecordCount());
     }
   }
@@ -32,7 +32,7 @@ final class TenantStreamChecker {
   /** Follows the stream across the brokers, until the thread is interrupted. */
   void followStream(BrokerPool brokers) throws InterruptedException {
     for (int attemptCount = 0; ; attemptCount++) {
-      int broker = brokers.chooseBroker(Tenant.ALL.indexOf(tenant) + attemptCount);
+      int broker = brokers.chooseBroker(RecordedTenant.ALL.indexOf(tenant) + attemptCount);
       String path =
           "/v1/scores?shard=%1$d&from=%1$d:%2$d".formatted(output.getShard(), nextOffset.get());
       int status = brokers.readLines(broker, tenant, path, this::checkLine);

@@ -25,12 +25,12 @@ final class UsageChecker {
   }
 
   /** Collects the usage of the last seconds from each broker in turn, until interrupted. */
-  void pollUsage(BrokerPool brokers, RecordTotals totals, List<Tenant> readers)
+  void pollUsage(BrokerPool brokers, RecordTotals totals, List<RecordedTenant> readers)
       throws InterruptedException {
     for (int pollCount = 0; ; pollCount++) {
       long endMs = totals.getEndMs();
       if (endMs > 0) {
-        Tenant reader = readers.get(pollCount / brokers.getBrokerCount() % readers.size());
+        RecordedTenant reader = readers.get(pollCount / brokers.getBrokerCount() % readers.size());
         fetchLines(brokers, brokers.chooseBroker(pollCount), reader, endMs - POLLED_RANGE_MS, endMs)
             .ifPresent(answer -> answer.forEach(line -> addLine(reader, line)));
       }
@@ -38,8 +38,9 @@ final class UsageChecker {
     }
   }
 
-  void addLine(Tenant reader, JsonNode line) {
-    if (reader != Tenant.DEFAULT && !line.path("tenant").asText().equals(reader.getName())) {
+  void addLine(RecordedTenant reader, JsonNode line) {
+    if (reader != RecordedTenant.DEFAULT
+        && !line.path("tenant").asText().equals(reader.getName())) {
       violations.addViolation(Promise.TENANT_ISOLATION, reader + " read the usage " + line);
     }
     lines.add(line);
@@ -63,7 +64,7 @@ final class UsageChecker {
   }
 
   void checkSums(List<JsonNode> whole, List<JsonNode> parts) {
-    for (Tenant tenant : Tenant.values()) {
+    for (RecordedTenant tenant : RecordedTenant.values()) {
       for (String field : List.of("accepted", "refused", "core_seconds")) {
         if (Math.abs(sumField(whole, tenant, field) - sumField(parts, tenant, field))
             > CORE_SECONDS_TOLERANCE) {
@@ -89,7 +90,7 @@ final class UsageChecker {
                   entry ->
                       entry.getKey().startMs() >= line.path("from_ms").asLong()
                           && entry.getKey().startMs() < line.path("to_ms").asLong()
-                          && isLineOf(line, Tenant.findOwner(entry.getKey().match())))
+                          && isLineOf(line, RecordedTenant.findOwner(entry.getKey().match())))
               .mapToLong(entry -> entry.getValue().count())
               .sum();
       if (line.path("accepted").asLong() != expectedCount) {
@@ -100,7 +101,7 @@ final class UsageChecker {
 
   /** An attempt without an answer may have been refused, so it widens the expected range. */
   void checkRefused(List<JsonNode> whole, Collection<Batch> batches) {
-    for (Tenant tenant : Tenant.values()) {
+    for (RecordedTenant tenant : RecordedTenant.values()) {
       long minCount = 0;
       long maxCount = 0;
       for (Batch batch : batches) {
@@ -110,7 +111,7 @@ final class UsageChecker {
           long count =
               IntStream.range(0, content.messageCount())
                   .mapToObj(index -> BatchContent.getMatch(content.getKey(index)))
-                  .filter(match -> Tenant.findOwner(match) == tenant)
+                  .filter(match -> RecordedTenant.findOwner(match) == tenant)
                   .count();
           minCount += statuses.contains(429) ? count : 0;
           maxCount += count;
@@ -125,11 +126,11 @@ final class UsageChecker {
     }
   }
 
-  private static boolean isLineOf(JsonNode line, Tenant tenant) {
+  private static boolean isLineOf(JsonNode line, RecordedTenant tenant) {
     return line.path("tenant").asText().equals(tenant.getName());
   }
 
-  private static double sumField(List<JsonNode> answer, Tenant tenant, String field) {
+  private static double sumField(List<JsonNode> answer, RecordedTenant tenant, String field) {
     return answer.stream()
         .filter(line -> isLineOf(line, tenant))
         .mapToDouble(line -> line.path(field).asDouble())
@@ -140,7 +141,7 @@ final class UsageChecker {
       throws InterruptedException {
     for (; ; Thread.sleep(POLL_INTERVAL_MS)) {
       Optional<List<JsonNode>> answer =
-          fetchLines(brokers, broker, Tenant.DEFAULT, fromMs, toMs)
+          fetchLines(brokers, broker, RecordedTenant.DEFAULT, fromMs, toMs)
               .filter(all -> all.stream().allMatch(line -> line.path("to_ms").asLong() == toMs));
       if (answer.isPresent()) {
         return answer.get();
@@ -149,7 +150,7 @@ final class UsageChecker {
   }
 
   private static Optional<List<JsonNode>> fetchLines(
-      BrokerPool brokers, int broker, Tenant reader, long fromMs, long toMs)
+      BrokerPool brokers, int broker, RecordedTenant reader, long fromMs, long toMs)
       throws InterruptedException {
     List<JsonNode> answer = new ArrayList<>();
     String path = "/v1/usage?from_ms=" + fromMs + "&to_ms=" + toMs;

@@ -32,7 +32,7 @@ class FeatureCheckerTest {
           0,
           "",
           "fault:UNTIL 1 good",
-          new BatchFormat(Route.KEYED, true, true, Tenant.DEFAULT));
+          new BatchFormat(Route.KEYED, true, true, RecordedTenant.DEFAULT));
 
   /** Message N has key N, so these belong to m2 and m3. */
   private static final int SECOND_TENANT_INDEX = BatchContent.PLAYER_COUNT;
@@ -130,10 +130,10 @@ class FeatureCheckerTest {
   void detectsACorrectionThatAnotherTenantReadsOrABrokerLacks() throws IOException {
     byte[] line = Json.encode(createRecord(0));
     corrections.addCorrection(line);
-    corrections.compareLines(List.of(new String(line, UTF_8)), Tenant.FIRST);
+    corrections.compareLines(List.of(new String(line, UTF_8)), RecordedTenant.FIRST);
     assertViolations();
-    corrections.compareLines(List.of(new String(line, UTF_8)), Tenant.SECOND);
-    corrections.compareLines(List.of(), Tenant.DEFAULT);
+    corrections.compareLines(List.of(new String(line, UTF_8)), RecordedTenant.SECOND);
+    corrections.compareLines(List.of(), RecordedTenant.DEFAULT);
     assertViolations(Promise.TENANT_ISOLATION, Promise.ONE_CORRECTION);
   }
 
@@ -141,7 +141,7 @@ class FeatureCheckerTest {
   @ParameterizedTest
   @CsvSource({"0 2, true", "0 1 2, false", "2, false", "0 0 2, false"})
   void requiresExactlyTheRecordsOfATenant(String offsets, boolean correct) throws Exception {
-    TenantStreamChecker stream = new TenantStreamChecker(Tenant.FIRST, output, violations);
+    TenantStreamChecker stream = new TenantStreamChecker(RecordedTenant.FIRST, output, violations);
     listeners.add(stream::addRecord);
     List<byte[]> lines = new ArrayList<>();
     for (int index : List.of(1, SECOND_TENANT_INDEX, 2)) {
@@ -179,14 +179,14 @@ class FeatureCheckerTest {
   void requiresUsageToCountEachRecordForItsTenant(String tenant, int count, boolean correct) {
     appendRecord(output, createRecord(1));
     appendRecord(output, createRecord(DEFAULT_TENANT_INDEX).put("offset", 1));
-    usage.addLine(Tenant.DEFAULT, createUsage(tenant).put("accepted", count));
+    usage.addLine(RecordedTenant.DEFAULT, createUsage(tenant).put("accepted", count));
     usage.checkAccepted(totals);
     assertViolationUnless(correct, Promise.EXACT_USAGE);
   }
 
   @Test
   void detectsTheUsageOfAnotherTenant() {
-    usage.addLine(Tenant.FIRST, createUsage("second"));
+    usage.addLine(RecordedTenant.FIRST, createUsage("second"));
     assertViolations(Promise.TENANT_ISOLATION);
   }
 
@@ -194,7 +194,9 @@ class FeatureCheckerTest {
   @ValueSource(strings = {"accepted", "refused", "core_seconds"})
   void detectsRangesThatDoNotAddUp(String field) {
     List<JsonNode> whole =
-        Stream.of(Tenant.values()).<JsonNode>map(tenant -> createUsage(tenant.getName())).toList();
+        Stream.of(RecordedTenant.values())
+            .<JsonNode>map(tenant -> createUsage(tenant.getName()))
+            .toList();
     usage.checkSums(whole, whole);
     assertViolations();
     usage.checkSums(whole, List.of(createUsage("first").put(field, 1)));

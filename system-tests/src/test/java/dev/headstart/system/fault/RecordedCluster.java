@@ -82,7 +82,7 @@ final class RecordedCluster implements AutoCloseable {
   static HeadstartConfig addCredentials(HeadstartConfig config, Path directory) throws Exception {
     CredentialsGenerator generator = new CredentialsGenerator(directory);
     generator.generateCredentials(List.of("127.0.0.1"));
-    for (Tenant tenant : Tenant.CONFINED) {
+    for (RecordedTenant tenant : RecordedTenant.CONFINED) {
       generator.addToken("admin", tenant.getName(), tenant.getName(), List.of());
     }
     return config.with("security.credentials_directory", directory.resolve("broker").toString());
