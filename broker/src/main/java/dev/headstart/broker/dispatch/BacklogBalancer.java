@@ -40,6 +40,11 @@ final class BacklogBalancer {
     return Math.min(ageMs, (long) maxCompetingAgeMs);
   }
 
+  /** Returns whether {@code ageMs} has the highest priority, which all higher ages share. */
+  boolean hasReachedAgeLimit(long ageMs) {
+    return ageMs >= (long) maxCompetingAgeMs;
+  }
+
   void recordResult(TaskResult result, int workerCount, long nowMs) {
     long reportedAgeMs = result.load().competingAgeMs();
     if (reportedAgeMs == 0 && result.queuedMicros() >= BUSY_WORKER_QUEUED_MICROS) {

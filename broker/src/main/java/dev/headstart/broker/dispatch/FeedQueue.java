@@ -18,6 +18,9 @@ public final class FeedQueue {
 
   private record Block(long sequence, long arrivalMs, long endOffset, MessageCursor cursor) {}
 
+  /** The scheduler's sequence number of the last task that a worker received from this feed. */
+  long lastTaskSequence;
+
   private final Deque<Block> blocks = new ArrayDeque<>();
   private final Deque<FeedSegment> segments = new ArrayDeque<>();
   private final AtomicLong releasedBytes = new AtomicLong();

@@ -32,6 +32,7 @@ public final class TaskScheduler {
   private final RetryQueue retries = new RetryQueue();
   private final BacklogBalancer balancer;
   private final TaskSizer sizer = new TaskSizer();
+  private final long deadlineMs;
   private final long maxCallMs;
   private final Quarantine quarantine;
   private final FailureTracker failures;
@@ -40,6 +41,7 @@ public final class TaskScheduler {
   private DispatchStatistics statistics = DispatchStatistics.EMPTY;
   private @Nullable FunctionCaller functions;
   private long lastBlockSequence;
+  private long lastTaskSequence;
   private long lastCycleMs;
   private long nextAssessmentMs = Long.MIN_VALUE;
 
@@ -48,10 +50,11 @@ public final class TaskScheduler {
    * scorer.
    */
   public TaskScheduler(Duration deadline, Consumer<QuarantinedText> quarantineListener) {
-    maxCallMs = deadline.toMillis() / 2;
+    deadlineMs = deadline.toMillis();
+    maxCallMs = deadlineMs / 2;
     balancer = new BacklogBalancer(deadline);
     quarantine = new Quarantine(quarantineListener);
-    failures = new FailureTracker(workers, retries, quarantine, deadline.toMillis());
+    failures = new FailureTracker(workers, retries, quarantine, deadlineMs);
     background = new BackgroundRetries(workers, quarantine);
     attempts = new AttemptTracker(workers, retries, failures, background);
   }
@@ -227,7 +230,7 @@ public final class TaskScheduler {
   private void assignNewTasks(long nowMs) {
     FeedQueue feed;
     WorkerSession worker;
-    while ((feed = findOldestFeed()) != null && (worker = workers.findAvailableNearby()) != null) {
+    while ((feed = selectFeed(nowMs)) != null && (worker = workers.findAvailableNearby()) != null) {
       boolean deferring = balancer.shouldDefer(feed.getHeadAgeMs(nowMs), nowMs);
       if (deferring
           && attempts.getTimedAttemptCount()
@@ -235,6 +238,7 @@ public final class TaskScheduler {
         return;
       }
       int size = deferring ? 1 : getTaskSize(worker);
+      feed.lastTaskSequence = ++lastTaskSequence;
       attempts.screenAndStartAttempt(
           Task.coverSegment(feed.cutSegment(size, nowMs)), worker, nowMs);
       if (worker.slow) {
@@ -269,6 +273,26 @@ public final class TaskScheduler {
       count += feed.getQueuedCount();
     }
     return count;
+  }
+
+  /**
+   * Returns the feed of the next task: the oldest one while it can meet the deadline. After that,
+   * the feeds at the balancer's age limit are scheduled round-robin, as brokers are on a worker, so
+   * that one shard's late backlog does not block the output of the others.
+   */
+  private @Nullable FeedQueue selectFeed(long nowMs) {
+    FeedQueue selected = findOldestFeed();
+    if (selected == null || selected.getHeadAgeMs(nowMs) <= deadlineMs) {
+      return selected;
+    }
+    for (FeedQueue feed : feeds) {
+      if (feed.getQueuedCount() > 0
+          && balancer.hasReachedAgeLimit(feed.getHeadAgeMs(nowMs))
+          && feed.lastTaskSequence < selected.lastTaskSequence) {
+        selected = feed;
+      }
+    }
+    return selected;
   }
 
   private @Nullable FeedQueue findOldestFeed() {
