@@ -5,7 +5,7 @@ An entry describes the code at the time of writing, and [docs/](../docs) describ
 A line below says so if a later entry supersedes it.
 
 [bugs/](bugs) has one report for each bug: how it showed, its cause, the fix and the test. Each file is named after its symptom.
-The [known issues](../README.md#known-issues) list the open ones.
+The [known issues](../docs/known-issues.md) list the open ones.
 
 ## Replication and membership
 
@@ -33,7 +33,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 ## Storage and recovery
 
 - [storage-format](storage-format.md): The layout and compression of segment files, with the bytes per message of each option.
-- [file-formats](file-formats.md): The reference for every stored format and its versions.
+- [file-formats](file-formats.md): The stored formats of release 0.4. **Superseded** by [docs/formats.md](../docs/formats.md).
 - [room-in-the-formats](room-in-the-formats.md): A checkpoint is a map from section ids to bytes, so that each part of the state can change independently.
 - [snapshot-transfer](snapshot-transfer.md): A snapshot is a manifest of file prefixes, so a returning broker copies only what it lacks.
 - [storage-errors](storage-errors.md): A failed file operation is never taken for missing data.
@@ -130,6 +130,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [hedge](hedge.md): A warning resumes part of the fleet, and the onset resumes the rest. **Superseded** by [planner](planner.md).
 - [reserve](reserve.md): The warm reserve covers 105% of the ceiling. **Partly superseded** by [planner](planner.md).
 - [feedback](feedback.md): The feedback loop measures the model's parameters, and uses the backlog only as a proportional term. **Partly superseded** by [planner](planner.md).
+- [worker-conditions](worker-conditions.md): Each worker has one condition, and the copies of the settings stay.
 - [planner](planner.md): One planner sizes the hedge, the warm tiers and a capped pool against a queue model.
 - [function-tier](function-tier.md): Machines carry the base load, and function instances that are kept ready carry the bursts.
 - [failover-budget](failover-budget.md): The plan leaves enough of the deadline for one failover during a burst.
@@ -149,6 +150,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [ec2-example](ec2-example.md): One EC2 request launches many machines, and each derives its id from its launch index.
 - [kubernetes](kubernetes.md): The pod provisioner makes four REST calls without a client library, and can resize a warm pod's CPU request.
 - [tenants](tenants.md): A prefix of the match attributes everything, routes refuse a tenant's token by default, and a tenant holds no more of a limit than is free.
+- [tls-handshakes](tls-handshakes.md): Brokers use BoringSSL, because the JDK's handshakes turned a short pause into a collapse.
 - [security](security.md): The authority signs only brokers, so a leaked agent key cannot pose as a broker.
 
 ## Simulation and cost
@@ -158,7 +160,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [simulator](simulator.md): The simulator runs the production controller, and models only the data plane and the machines.
 - [baseline-tuning](baseline-tuning.md): How the rival policies are tuned, and which information they get.
 - [held-out-results](held-out-results.md): Cost and failures on traffic that nothing was tuned on. **Partly superseded** by [cost-results](cost-results.md).
-- [cost-results](cost-results.md): The simulated costs of releases 0.2 and 0.3.
+- [cost-results](cost-results.md): The simulated costs of each release, and the comparison of 0.5 with 0.4.
 
 ## Performance measurements
 
@@ -176,6 +178,8 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [score-window](score-window.md): An entry holds the scores that apply in 60 ms, because four small entries in flight capped a shard's rate.
 - [shared-audit](shared-audit.md): One part of a replay audits what all parts send to a shard, from the messages' numbers in the trace.
 - [starved-leaders](starved-leaders.md): A leader that a quota or its host denies the CPU hands over to a follower that has it.
+- [night-on-separate-machines](night-on-separate-machines.md): Two nights of the large target with the real scorer, and the loss of a zone at full load.
+- [release-comparisons](release-comparisons.md): Release 0.5 beside 0.4 and the first working version.
 - [lanes-at-scale](lanes-at-scale.md): The product at up to 6,000,000 messages/s on separate machines, and one shard through failovers.
 
 ## Fault tests and reviews
@@ -185,6 +189,8 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [fault-results-0.2](fault-results-0.2.md): The results of release 0.2 in each fault scenario.
 - [partial-failures-under-load](partial-failures-under-load.md): Five delays that partial failures caused under load, and the change for each.
 - [overlapping-faults](overlapping-faults.md): Fault scenarios run in network namespaces on one machine. The entry has the results of 0.3, and the commands.
+- [record-check-of-0.5](record-check-of-0.5.md): The checker's runs with every feature under random faults, and what they found.
+- [regressions-of-0.5](regressions-of-0.5.md): The reproduction scripts, the fault scenarios, upgrades from every release, and a fresh start.
 - [record-check-of-0.4](record-check-of-0.4.md): A second checker's results for release 0.4.
 - [operator-promises](operator-promises.md): A check of the documented operational behaviour under load and faults.
 - [replay-audit](replay-audit.md): A message's id encodes its batch and index, so the replayer audits the output in bounded memory.
