@@ -35,16 +35,19 @@ public final class Auditor {
 
   /** Audits the shards in {@code startOffsets}, of a cluster with {@code shardCount} shards. */
   public Auditor(int shardCount, Map<Integer, Long> startOffsets) {
-    this(shardCount, startOffsets, null);
+    this(shardCount, startOffsets, null, Long.MAX_VALUE);
   }
 
-  /** With {@code expected}, it audits the messages of all parts that share one shard. */
+  /**
+   * With {@code expected}, it audits the messages of all parts that share one shard. A key that has
+   * been idle for {@code retentionMs} may start anew.
+   */
   public Auditor(
-      int shardCount, Map<Integer, Long> startOffsets, @Nullable ExpectedMessages expected) {
+      int shardCount, Map<Integer, Long> startOffsets, @Nullable ExpectedMessages expected, long retentionMs) {
     startOffsets.forEach(
         (shard, offset) ->
             shards.put(
-                shard, new ShardAuditor(shard, shardCount, offset, ledger, expected, findings)));
+                shard, new ShardAuditor(shard, shardCount, offset, retentionMs, ledger, expected, findings)));
   }
 
   public SendLedger getLedger() {

@@ -14,6 +14,9 @@ public final class InspectedRecords {
   final long[] hashes;
   final long[] keySequences;
 
+  /** 0 for a record without one. */
+  final long[] receivedTimesMs;
+
   /** NaN for a record without one. */
   final float[] scores;
 
@@ -35,6 +38,7 @@ public final class InspectedRecords {
     offsets = new long[count];
     hashes = new long[count];
     keySequences = new long[count];
+    receivedTimesMs = new long[count];
     scores = new float[count];
     keyScores = new double[count];
     keys = new KeyHistory[count];

@@ -21,6 +21,7 @@ final class KeyHistory {
 
   private boolean stateKnown;
   private long sequence;
+  private long latestReceivedMs;
 
   /** NaN until the key has a score. */
   private double keyScore = Double.NaN;
@@ -31,9 +32,16 @@ final class KeyHistory {
     this.stateKnown = stateKnown;
   }
 
-  void checkRecord(InspectedRecords records, int index, Findings findings) {
+  void checkRecord(InspectedRecords records, int index, long retentionMs, Findings findings) {
     long keySequence = records.keySequences[index];
     double actual = records.keyScores[index];
+    long receivedMs = records.receivedTimesMs[index];
+    if (keySequence == 1 && receivedMs - latestReceivedMs >= retentionMs) {
+      // The shard has deleted the state of this idle key.
+      sequence = 0;
+      keyScore = Double.NaN;
+    }
+    latestReceivedMs = receivedMs;
     if (stateKnown || keySequence <= 1) {
       if (keySequence != sequence + 1) {
         findings.addViolation(

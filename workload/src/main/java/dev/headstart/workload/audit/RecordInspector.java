@@ -50,6 +50,7 @@ final class RecordInspector {
       records.offsets[index] = message.offset();
       records.hashes[index] = OutputDigest.hashRecord(message);
       records.keySequences[index] = message.keySequence();
+      records.receivedTimesMs[index] = Objects.requireNonNullElse(message.receivedMs(), 0L);
       records.scores[index] = score == null ? Float.NaN : score;
       records.keyScores[index] = keyScore == null ? Double.NaN : keyScore;
       records.keys[index] =

@@ -14,6 +14,7 @@ public final class ShardAuditor {
 
   final OutputDigest digest;
   private final RecordInspector inspector;
+  private final long retentionMs;
   private final SendLedger ledger;
   private final @Nullable ExpectedMessages expected;
   private final SharedOrder sharedOrder = new SharedOrder();
@@ -32,9 +33,11 @@ public final class ShardAuditor {
       int shard,
       int shardCount,
       long startOffset,
+      long retentionMs,
       SendLedger ledger,
       @Nullable ExpectedMessages expected,
       Findings findings) {
+    this.retentionMs = retentionMs;
     this.expected = expected;
     this.ledger = ledger;
     this.findings = findings;
@@ -64,7 +67,7 @@ public final class ShardAuditor {
     }
     nextOffset = records.offsets[index] + 1;
     digest.addHash(records.hashes[index]);
-    records.keys[index].checkRecord(records, index, findings);
+    records.keys[index].checkRecord(records, index, retentionMs, findings);
     SentBatch batch = records.batches[index];
     long scheduledUs =
         batch == null ? checkSharedRecord(records, index) : checkOwnRecord(records, index, batch);

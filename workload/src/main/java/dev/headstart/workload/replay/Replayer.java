@@ -1,5 +1,7 @@
 package dev.headstart.workload.replay;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.headstart.client.ClientConfig;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.RequestRejectedException;
@@ -84,6 +86,8 @@ public final class Replayer {
         client.allowShadowCluster();
         startOffsets.clear();
       }
+      SettingsStatus clusterSettings =
+          Json.decode(client.getJson("/v1/settings"), SettingsStatus.class);
       Measurement.Start start =
           describeStart(
               settings,
@@ -92,7 +96,7 @@ public final class Replayer {
               truth,
               status.tenants().isEmpty()
                   ? Tenants.NONE
-                  : Json.decode(client.getJson("/v1/settings"), SettingsStatus.class).tenants());
+                  : clusterSettings.tenants());
       int shardCount = status.shards().size();
       TraceClock clock = TraceClock.startAt(Instant.ofEpochMilli(start.startTimeMs()));
       try (MeasurementRecorder recorder = new MeasurementRecorder(start, settings.part());
@@ -109,7 +113,7 @@ public final class Replayer {
                 summary.durationS(),
                 clock,
                 new Auditor(
-                    shardCount, startOffsets, shared == null ? null : shared.getExpectedMessages()),
+                    shardCount, startOffsets, shared == null ? null : shared.getExpectedMessages(), requireNonNullElse(clusterSettings.retentionMs(), Long.MAX_VALUE)),
                 shared,
                 recorder);
         return new Replayer(context, new LoadGenerator(context, expander, texts), progressListener)

@@ -128,6 +128,18 @@ class AuditorTest {
   }
 
   @Test
+  void acceptsTheRestartOfAKeyOnlyAfterItWasIdleForTheRetention() {
+    auditor = new Auditor(1, Map.of(0, 0L), null, 60_000);
+    long[] receivedTimesMs = {1_000_000, 1_060_000, 1_119_999};
+    for (int offset = 0; offset < receivedTimesMs.length; offset++) {
+      emitRecord(
+          new ScoredMessage(
+              0, offset, "m", "p", null, null, "", 0.5f, null, 1, 0.5, receivedTimesMs[offset], null, null));
+    }
+    assertViolations(Violation.KEY_SEQUENCE, 1);
+  }
+
+  @Test
   void detectsAWrongKeyScoreOfAKeyThatPredatesTheAudit() {
     auditor = new Auditor(1, Map.of(0, 100L));
     emitState(100, 140, 0.1);

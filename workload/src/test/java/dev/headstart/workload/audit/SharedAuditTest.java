@@ -22,7 +22,7 @@ class SharedAuditTest {
   private final SharedSender second = new SharedSender(START_TIME_MS, 1);
   private final ExpectedMessages expected =
       new ExpectedMessages(START_TIME_MS, (span, index, ownText) -> ownText, () -> {});
-  private final Auditor auditor = new Auditor(1, Map.of(0, 0L), expected);
+  private final Auditor auditor = new Auditor(1, Map.of(0, 0L), expected, Long.MAX_VALUE);
   private long offset;
 
   @BeforeEach
