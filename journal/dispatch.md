@@ -145,3 +145,14 @@ A broker may have two tasks on a worker, or one while other brokers have work qu
 | A task takes 20 ms plus three mean deviations longer than usual, and a worker is idle | The same, for the first tasks of a resumed worker and up to 0.2% of the others. |
 | A worker holds a task for 2 s, runs below a fifth of the median rate for 5 s, or keeps failing while most others score | It is reported to the controller for replacement. |
 | A broker does not answer a heartbeat within 3 s | The worker reconnects. The other brokers' credits are unaffected. |
+
+## Late backlogs of several shards
+
+A dispatcher served its shards strictly by arrival time, and a backlog that moves to another broker has one arrival time for all its chunks. One shard then waited for another's whole backlog.
+Now, once the oldest message has missed the deadline, the shards that have waited for 90% of it get tasks in turn. The cost is that the largest backlog drains later.
+
+| `BacklogTest`, ten clusters at once on 20 cores | Runs with a starved shard |
+|---|---|
+| Strict order of arrival | 3 of 10 |
+| In turn only among moved backlogs, behind which new messages still waited | 7 of 15 |
+| **In turn among all shards at the age limit** | 0 of 15 |

@@ -32,4 +32,6 @@ so 32 cores cannot run it in less than nine. Half of the time is `system-tests`,
 `mvn verify` takes 3 min 52 s in a fresh clone, and **misses** its target of 3 minutes. Seven modules still follow each other, and each spends much of its time in the linters. With the classes
 compiled, the unit tests of `autoscaler` take 23 s, and those of `broker`, the largest module, 32 s. Each is one run on an idle machine.
 
+The finished release has about 3,800 tests, and `.ci/run` takes 21 to 23 minutes. `mvn verify` takes 22 minutes on two cores.
+
 In the run of `.ci/run`, `ConnectPluginTest.detectorsSeeDemandAndWarningsThatWaitInKafka` failed: a keyword signal was at its threshold before the test's warning. The detectors are those of 0.4. The class passed in a second run of the same build. The cause was not found, and the test is unchanged.

@@ -4,7 +4,16 @@ The docs give only today's figures. This entry has the runs of earlier versions 
 
 ## The first working version
 
-FIRST
+One `reference-night --seed 7101 --vocabulary held-out`, from a330000's generator, **simulated** by each version. All held. The static fleet costs 5,139,000 core-seconds in each.
+
+| | a330000 | 0.4 | 0.5 |
+|---|---|---|---|
+| Without failovers: core-seconds; worst burst's p99 | 2,083,524 (40.5%); 1,503 ms | | 2,164,818 (42.1%); 1,655 ms |
+| With a failover in every burst | Not modelled | 2,436,606 (47.4%); 1,255 ms | 2,436,632 (47.4%); 1,255 ms |
+
+So on the brief's model, this night costs 4% more than in the first version, and the same as in 0.4. The rounds since have bought tolerance of faults and of other traffic, and the bill fell only with [functions](function-tier.md).
+
+The live figures were not alternated with a330000. [Its recorded ones](broker-bottlenecks.md) are 13.9 cores at 1,200,000/s, and a limit of 1,600,000/s. Today three brokers use 4.4 cores at 2,000,000/s, and twelve carry 4,500,000/s.
 
 ## Release 0.4
 
@@ -16,7 +25,13 @@ FIRST
 | Cores, busiest 5 s | | 7.2, 6.1, 7.9 | 3.9, 3.8, 3.9 |
 | Burst p99, ms | | 196, 224, 210 | 197, 185, 196 |
 
-STEEP
+With `--scenario steepest-burst --fault pause`, at 34c9a114. Nothing was late or refused in either release.
+
+| | Release 0.4 | Release 0.5 |
+|---|---|---|
+| Mean cores | 3.40, 3.24, 3.09 | 2.13, 2.15, 2.10 |
+| Burst p99, ms | 1,143, 1,207, 1,039 | 987, 991, 1,007 |
+| Longest stall, ms | 332, 318, 378 | 323, 295, 330 |
 
 `limit --rates 600k/s,40k/s,2000k/s`, on workers that ran the lexicon:
 
