@@ -43,11 +43,16 @@ public final class Auditor {
    * been idle for {@code retentionMs} may start anew.
    */
   public Auditor(
-      int shardCount, Map<Integer, Long> startOffsets, @Nullable ExpectedMessages expected, long retentionMs) {
+      int shardCount,
+      Map<Integer, Long> startOffsets,
+      @Nullable ExpectedMessages expected,
+      long retentionMs) {
     startOffsets.forEach(
         (shard, offset) ->
             shards.put(
-                shard, new ShardAuditor(shard, shardCount, offset, retentionMs, ledger, expected, findings)));
+                shard,
+                new ShardAuditor(
+                    shard, shardCount, offset, retentionMs, ledger, expected, findings)));
   }
 
   public SendLedger getLedger() {

@@ -94,9 +94,7 @@ public final class Replayer {
               status,
               summary.durationS(),
               truth,
-              status.tenants().isEmpty()
-                  ? Tenants.NONE
-                  : clusterSettings.tenants());
+              status.tenants().isEmpty() ? Tenants.NONE : clusterSettings.tenants());
       int shardCount = status.shards().size();
       TraceClock clock = TraceClock.startAt(Instant.ofEpochMilli(start.startTimeMs()));
       try (MeasurementRecorder recorder = new MeasurementRecorder(start, settings.part());
@@ -113,7 +111,10 @@ public final class Replayer {
                 summary.durationS(),
                 clock,
                 new Auditor(
-                    shardCount, startOffsets, shared == null ? null : shared.getExpectedMessages(), requireNonNullElse(clusterSettings.retentionMs(), Long.MAX_VALUE)),
+                    shardCount,
+                    startOffsets,
+                    shared == null ? null : shared.getExpectedMessages(),
+                    requireNonNullElse(clusterSettings.retentionMs(), Long.MAX_VALUE)),
                 shared,
                 recorder);
         return new Replayer(context, new LoadGenerator(context, expander, texts), progressListener)

@@ -134,7 +134,20 @@ class AuditorTest {
     for (int offset = 0; offset < receivedTimesMs.length; offset++) {
       emitRecord(
           new ScoredMessage(
-              0, offset, "m", "p", null, null, "", 0.5f, null, 1, 0.5, receivedTimesMs[offset], null, null));
+              0,
+              offset,
+              "m",
+              "p",
+              null,
+              null,
+              "",
+              0.5f,
+              null,
+              1,
+              0.5,
+              receivedTimesMs[offset],
+              null,
+              null));
     }
     assertViolations(Violation.KEY_SEQUENCE, 1);
   }
