@@ -85,6 +85,7 @@ this order is possible. `InboundRpc` turns an append whose entries are all store
 
 | Fault | Before | Now |
 |---|---|---|
+| A close during an election or a vote | The term's file was written after the close had returned. | The close waits for the division's monitor, for up to 10 s. |
 | An unchecked exception in Ratis's commit thread | The leader sent heartbeats, committed nothing and could not step down. | The node's thread group fails the node. |
 | Any failure while the replica's thread copies a snapshot | The node could keep leading until the copy ended. | A failed node closes itself. |
 | The log writer dies or hangs while one follower is down | The leader reported that it was caught up. | It compares itself with its most advanced follower. |

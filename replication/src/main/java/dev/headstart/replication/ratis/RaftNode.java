@@ -331,6 +331,25 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
     while (RatisInternals.isLogWriterStopping(division.getRaftLog())) {
       LockSupport.parkNanos(MILLISECONDS.toNanos(10));
     }
+    if (!Thread.holdsLock(division)) {
+      awaitTermWrite();
+    }
+  }
+
+  /**
+   * An election or a vote writes the term under the division's monitor, which Ratis does not take
+   * to close. A write that completes late would replace the next node's term.
+   */
+  private void awaitTermWrite() {
+    CompletableFuture.supplyAsync(
+            () -> {
+              synchronized (division) {
+                return true;
+              }
+            },
+            task -> new DefaultThreadFactory("raft-close", true).newThread(task).start())
+        .completeOnTimeout(false, CLOSE_TIMEOUT.toNanos(), NANOSECONDS)
+        .join();
   }
 
   RaftServer.Division getDivision() {
